@@ -36,3 +36,35 @@ The machine was too loaded to time the whole of it when this was written.
 `tools/processors/check` became the longest chain, at 19 of CI's 24 minutes. It took two records on the real processor, then two on emulated ones,
 and then booted three more emulators in turn. They now run side by side, and are compared afterwards. On a loaded machine, the parts that moved
 took 175 s, beside 481 s for the slower emulated record.
+
+## The slowest checks run before a release
+
+CI had grown to 37 minutes, of which the emulated processors took 29. They, the installation from packages, tuning and the mutants moved to `.ci/slow`.
+That also has the slow cases of open bugs, the newest system and the repaired `discv5` crate. **`.ci/slow` has not yet run as one script.**
+
+The canaries' one test target of 13,000 lines became six. `seedbed build --package canaries` now compiles only the one with the echo and the seal's canaries.
+No further build folder was shared: each of the others has its own profile or features, and a shared folder is a shared lock.
+
+These are from one run in a fresh clone of 8dc9c81c, on 32 cores. Indented steps begin once the command is compiled.
+
+| Stage | Seconds | Cores in use |
+| --- | --: | --: |
+| **Side by side, until the last has ended** | **948** | |
+| The command, and then these | 948 | 18.1 |
+| &nbsp;&nbsp;The quick cases of open bugs | 790 | 1.7 |
+| &nbsp;&nbsp;2,537 tests in virtual time, of which 265 s is compiling | 670 | 17.5 |
+| &nbsp;&nbsp;The debugger and the pages | 417 | 3.0 |
+| &nbsp;&nbsp;Builds with points at every block | 359 | 1.9 |
+| &nbsp;&nbsp;Executables in the sandbox | 137 | 4.8 |
+| &nbsp;&nbsp;Doc tests | 92 | 3.2 |
+| The installation from git, with the tutorials | 667 | 5.4 |
+| The stacks | 483 | 3.1 |
+| Clippy and rustdoc, and then link-time optimisation | 451 | 2.4 |
+| The variants | 140 | 6.1 |
+| **696 tests in real time,** started by hand afterwards | **113** | 8.0 |
+| **The nine fault schedules,** likewise | **147** | |
+
+That makes about 20 minutes. The first stage uses about 26,000 core-seconds, which is 14 minutes of all cores, so only less work can shorten it much.
+The open bugs' cases end last, since each of their projects is compiled in turn. Making them one project is still to do.
+
+The fault schedules found two faults that no other test had: [nulls in a cluster's status](bugs/MG1-stalled-cluster-looks-idle.md), and an exit status of `verdicts` that its totals did not explain. Both were mended in the product.

@@ -60,7 +60,7 @@ Every other hold, by chance, begins only once a woken thread is busy. Otherwise 
 
 | Also weighed | Result |
 | --- | --- |
-| Hold back all but one of the busy threads, in turn | Not built. It would refuse every pool whose workers share a spin lock, which the test now has |
+| Hold back all but one of the busy threads, in turn | Not built. It would refuse every pool whose workers share a spin lock |
 | Hold back only threads that have slept | Not built. A holder may wait for a channel under its lock, which the test has too |
 | Suspect only waits at known locks | Not built. It would let a semaphore through again |
 

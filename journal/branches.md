@@ -23,6 +23,24 @@ The first version looked for the branch point only in `World::step`. A scenario'
 
 We also expected `--drop` at the certain event to leave no failure. For a common defect it does not: fresh faults find the bug again within the 2 s. So the command also tries the change alone.
 
+## Only an observation counts
+
+A tester showed that "avoided" and the odds were read from an attempt's last failure ([NQ1](bugs/NQ1-odds-of-a-later-failure.md), [NQ2](bugs/NQ2-branch-takes-an-earlier-failure-for-avoiding.md)). An attempt that another failure had stopped was taken for one that escaped.
+
+| Option | Why not, or why |
+| --- | --- |
+| Keep stopping at the first failure, and call that no answer | Honest, but a common defect would leave most branches unanswered |
+| Go on to the end, and search the ending's failures | An ending has only the first failure with each signature. In NQ2 the rival is the same check at another node, so the file's own would not be listed |
+| **The attempt names the failure that it seeks** | Chosen. The simulator compares each instance, stops at a match, and knows whether the scenario was still running when time was up. `--at` pays one more short attempt for each failing branch, and then agrees with the odds by construction |
+
+A run's later failure can have the check, cause and nodes of an earlier one. Those are told apart by their signatures, as their groups are. Counting instances instead would call the later one avoided whenever only the earlier one was.
+A rise is tested on the share of the answers, so an event that only removes a rival is not named. "Certain" still needs every branch.
+
+## A branch's file
+
+It held its whole schedule twice: 5 MB for 120 nodes, and 134 MB, which nothing reads, for a long run. Above 16 KiB it now holds its stem as that was stored, the change, the event and the seed, with a digest. Each generation of branches costs a replay one more execution.
+Refusing large files alone would have lost those failures.
+
 ## Races of the reference node
 
 Each is the shrunk example of the first failing seed of `network --set nodes=6 --set duration=20s`. Its event was found with seeds 0 to 49, and then tried with others, from 100 on. The counts are of branches with the file's own failure.
@@ -35,6 +53,8 @@ Each is the shrunk example of the first failing seed of `network --set nodes=6 -
 | `challenge-overwritten` | 81: a challenge arrives | **98 of 100** | 49 of 100, with `--drop` | Avoids it |
 
 The second and third seeds allow no loss, so their datagrams were delayed past the failure. The last row shows why "certain" comes with its count. For `parallel-openers`, `reply-at-deadline` and `parts-mixed-across-restart` the certain event is a timer, which cannot be removed.
+
+The first three were tried again once only observations counted, with 30 other seeds. They had the same events, 30 of 30 from there, and 0, 2 and 5 with the event removed. Every branch had an answer.
 
 None of the 656 failing branches diverged in the replay that precedes its saving. Every fourth was also given to `seedbed replay`, and all 164 had their hash. Finding the odds took 8 to 20 core-seconds, on a machine with three times as many busy processes as cores.
 

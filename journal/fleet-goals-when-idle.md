@@ -1,7 +1,7 @@
 # The fleet's goals on an idle machine
 
 Every earlier figure came from a loaded machine, where five goals could not be shown. `benches/fleet-limits.py` ran on 32 idle virtual cores, and
-[the manual](../docs/performance.md#the-fleet) has the figures. The rate, the pull requests, the edit and the history of 1.5 million are from 34f1204c, and the rest from d75757a5.
+[the manual](../docs/performance.md#the-fleet) has newer figures. The rate, the pull requests, the edit and the history of 1.5 million are from 34f1204c, and the rest from d75757a5.
 Ten million verdicts were stored once, and a follower restarted three times, from cached files. The killed leader took 24 s to catch up under load. The edit changed one constant;
 [one that moves code](build-distribution.md) sends more.
 

@@ -18,3 +18,7 @@ The discovery kit treats a roam as it does a NAT's new mapping. It excuses reque
 | A pause, after which every monotonic deadline is moved | Chosen. The log, the page and the kit know pauses, and the kit's deadlines already stop during one |
 
 A thread or a timerfd notes whether its deadline is on a clock that goes on. A plain node has one clock, as on the real driver, so the world moves its timers. The machine that ran the tests cannot be suspended, so this follows the manual pages.
+
+## What they found
+
+Both of the small kit's test nodes had a bug of these kinds ([SN1](bugs/SN1-test-nodes-that-cannot-sleep-or-roam.md)), and the full kit had a false alarm ([SN2](bugs/SN2-invented-ids-stayed-at-a-former-address.md)). [The sweeps](weak-machines-on-0.6.0.md) have the numbers.

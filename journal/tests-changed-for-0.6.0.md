@@ -17,7 +17,7 @@ None became less strict.
 
 ## Changed after that reading
 
-Nobody else has read these yet.
+[A third reading](#a-third-reading) has the verdicts on these.
 
 | Test | Change |
 | --- | --- |
@@ -117,19 +117,70 @@ A second reader, a model, found the first three as strict as before, from their 
 | `nobody_purges_while_a_coordinator_copies_from_another` | It wanted 1,000 verdicts in turn without a purge, which took 42 s on a busy machine, and on a quick one may take less than one request's grace of 3 s. It now wants 4.5 s too. Its 1,000 were cut to 100, which the second reader found weaker, so they are back. Its one failure kept no output, and 29 runs did not repeat it |
 
 The worker's test of reserved cores became three when the leader took that job over. That reader found them as strict, but for a second long attempt on one worker, which only the dispatcher's model now covers.
-`every_fault_touches_its_traffic_in_every_place_until_calm` does not hold a narrow link to its end. The unit test of `init`'s profile was rewritten, and nobody checked that.
+`every_fault_touches_its_traffic_in_every_place_until_calm` does not hold a narrow link to its end. The unit test of `init`'s profile was rewritten.
 
-Three tests of twin runs changed, and nobody else has checked them. `a_turn_that_a_crash_cut_short_is_not_compared` and `keys_nonces_and_ids_are_no_difference` pinned the false greens NM1 and NM5, and under new names want a difference that leans no way. In `a_word_an_item_and_a_number_each_lean_one_way` the tuples became lists, and a tuple has a row of its own, since each place is now a detail (NM4).
+Three tests of twin runs changed. `a_turn_that_a_crash_cut_short_is_not_compared` and `keys_nonces_and_ids_are_no_difference` pinned the false greens NM1 and NM5, and under new names want a difference that leans no way. In `a_word_an_item_and_a_number_each_lean_one_way` the tuples became lists, and a tuple has a row of its own, since each place is now a detail (NM4).
 
-## Not checked yet
+`a_number_may_go_both_ways_only_if_the_old_build_was_seen_to_draw_it` now counts values and not runs, and refuses one steady value among 300 that vary. The new `coins_and_short_keys_may_be_drawn_anew` first wanted status 0 for a list of coins, and failed. It now wants 106 for their order alone, since [the remedy is a false green](twin-runs-under-one-schedule.md#which-values-are-drawn).
 
-- Many tests of this release's fixes and features were never seen to fail without them. Not every entry says so.
-- `.ci/slow`, two cores and the slow cases of the fleet and the kit have not run on this code.
-- No tester has tried the fixes of the finds NA to NL, the locks' trial at a build's start, the optional kit, the tuning with kept counts, or the measures against slow machines.
-- Nothing has been timed in turn with 0.5.0. The storms' 40 s and 91 s were measured before shards began to compare the C library's statics.
-- No harmless edit of the `discv5` crate has had more than 400 twin runs under the present rules.
-- The samples of format 6 lack branches, fault points and the faults of machines.
-- `debug --at` and go-ethereum have no automated test, and the faults' dial has no measured catch rates.
-- The slow cases of NN1 to NQ4 have not run through `expect`, and their two projects have not been compiled in place. Those of NN8, NP6 and NQ3 have not run at all.
-- The outside audit, with [its patch](outside-audit-for-0.6.0.patch), ran only in part, on an overloaded machine. No verdict was lost, doubled or changed, but five promises broke, apparently from slowness, and P209 broke on `audit_cpu_s`.
-  In one recording a sweep of 34 tiny runs took ten minutes, and in another a coordinator died of SIGHUP. Neither was traced.
+## A third reading
+
+A model that wrote none of these changes read their diffs at 12a9a67c. It ran none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `a_sweep_tries_the_kept_regressions_of_its_build` | Stricter. One green became a red, every other assertion stayed, and another checkout and a foreign scenario are new |
+| `a_goal_is_demanded_of_the_scenarios_that_run_its_function_and_of_no_other` | Weaker in one case, as `internals/checks.md` now says: a waived goal that no run reaches. Both rows have a successor that must be red, the search too, and a new test has a caller that goes past the waiver |
+| `a_turn_that_a_crash_cut_short_leans_no_way` | Stricter. It names the difference, where it wanted none |
+| `keys_and_nonces_are_details_and_the_ids_of_requests_no_difference` | Stricter against false greens. Each key must be a detail that leans no way and parts no node, and the count of what was compared stayed |
+| `a_word_an_item_and_a_number_each_lean_one_way` | As strict in each row, which names its one difference. But no row changes two places of a tuple at once any more, as `Span(2, 1)` did, or a key together with a number |
+| `storms_go_without_cores_rather_than_end_the_night_late` | **Weaker than its first form,** which was never committed. The model gives 38 storms their cores, [where about 60 might have them](cores-for-long-runs.md). So the floor of 40 failed for a real shortfall, and the floor of 30 lets eight more go unseen. The night's bound is unchanged, and no older test was replaced. The floor should be 38 |
+| `the_test_profile_gets_what_the_manifest_does_not_choose` | **Weaker.** It now looks only at `package."*"`. No test asserts that `init` writes `opt-level = 1` under `[profile.test]`, or leaves it out where `[profile.dev]` has a level, and the inline `dev` case is gone. It should compare that key too |
+| `a_run_is_the_same_when_every_call_travels_as_bytes` | Stricter. It still demands that every variant crosses, and a suspend and a resume were added so that the new one does. The sleep takes no time |
+
+## TCP on a narrow link
+
+`tcp_fills_a_link_whose_queue_is_shorter_than_its_window` was written for NN7, and first asked for 10 MB within 14 s in six cases. After the fix one still failed: uneven latencies and a queue of 32,000 bytes. [Linux takes over 20 s there](narrow-links.md#tcp-in-frames), so that queue now has 20 s, which the old code also misses. Six cases with even latencies were added, at 14 s. `tcp_gets_through_a_link_without_a_queue_or_behind_a_nat` passed before the fix too: it guards against the new rule of admission.
+
+## The small kit's
+
+| Test | Change |
+| --- | --- |
+| `each_defect_fails_its_rule` | An invented member must fail `answer-true`, with the same cause as it failed `dead-node-dropped` (NP5) |
+| `network_of_weak_machines` | Its node is repaired and it has 64 seeds, not 32. The promises and faults are the same. Every test of the gossip node and the mesh uses the repaired ones (SN1) |
+| `a_program_lists_its_live_members` | It waives the new demand for `settles`, to which its shape never gave an occasion (NP5) |
+
+The third reader found both as strict. The first still names its check and its cause, and the second waives only a demand that it never had.
+
+## The debugger's
+
+`.ci/debugger` no longer requires `Reproduced: …` to begin a line. gdb and the command share a stream, and `[Inferior Reproduced: …` was seen. The words and the hash are checked as before. The third reader found it as strict.
+
+## A slow plain node's
+
+`its_inputs_wait_their_turn_and_its_socket_overflows` demanded that a timer wait behind all 257 datagrams, which was NU1. It now demands, as exactly, that it wait for one.
+
+## A fourth reading
+
+A model that wrote none of these changes read them at 95d9cbb8. It ran none of them.
+
+| Test | Verdict |
+| --- | --- |
+| `.ci/debugger` | As strict. No other line of `debug` has those words, and the check that an abandoned replay reproduces nothing never had the anchor |
+| `tcp_fills_a_link_whose_queue_is_shorter_than_its_window` | Justified by Linux's figures, and the manual promises no share. But it is **weaker than need be.** Only the uplink missed 14 s, at about 15.4 s. The downlink takes about 13 s, and got 20 s too. They should have 16 s and 14 s. The old code, at 32 s, fails either way |
+| `each_defect_fails_its_rule` | As strict. It names one check and the same cause |
+| `network_of_weak_machines` | Stricter. The node's bug was real, since `faults.md` says that a sleeper's `Instant` stands still. Seed 56, which failed, is still played, and the nodes' defects must still fail |
+| `a_program_lists_its_live_members` | As strict. Its shape has no `long`, so `settles` never judged it |
+| `a_number_may_go_both_ways_only_if_the_old_build_was_seen_to_draw_it` | Stricter. Half of the runs could be steady, and now one may be only beside values that varied late. Both sides of that rule have a case |
+| `coins_and_short_keys_may_be_drawn_anew` | **Weaker than its first form:** a correct edit has no answer. `changes.md` allows that, since a drawn order "seldom" needs an entry, but `limits.md` does not name the case. The status and the kind are exact |
+| `its_inputs_wait_their_turn_and_its_socket_overflows` | As strict, and `internals/simulator.md` has the new rule |
+| The two tests that the third reading found weaker | The storms' floor is 38, and `init`'s `opt-level` has a test again |
+
+The limits of `tcp_fills_a_link_whose_queue_is_shorter_than_its_window` have not been tightened. [The checks that were not made](what-0.6.0-leaves.md#checks-that-were-not-made) are listed elsewhere.
+
+## The rarest defect's
+
+`the_default_runs_race_a_fetch_with_a_newer_record` demanded a catch among seeds 0 to 99, and failed after the fix of [SX1](bugs/SX1-handshakes-feed-each-other.md) changed many runs.
+The defect is caught as often as before: in 66 of 1,500 runs, against 65. But the first is now seed 132, and at that rate one change in a hundred leaves the first 100 seeds empty. So the test judged luck, and would have passed a rate of 1% more often than not.
+
+It now has 600 seeds, and still replays and shrinks the failure. A new test beside it demands 15 catches in those 600, which a rate of 1% gives about once in 760 tries. A second reader found the pair stricter as to the rate, though it no longer pins the first 100 seeds.

@@ -42,7 +42,7 @@ A second tester found that the comparison itself still guessed (NM1 to NM5). Thr
 | A value is a key only if the old build varies that field or place | Its spelling decided, and all values after one word counted as one | An edit that shifts the random numbers costs a salted execution in each run that reports a key |
 
 Counting all that was not compared towards the bar of a half was the other option for the first. It leaves a rare regression green, and names no cause.
-The figures below were measured before these rules.
+The figures below were measured before these rules. [A later entry](twin-runs-under-one-schedule.md) has newer ones.
 
 ## The order of the runs
 

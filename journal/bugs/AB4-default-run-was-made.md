@@ -16,7 +16,7 @@ For each core-second 0.4.0 is no worse on that defect. But the default count of 
 - **Evidence:** a0a7c370, mutants.md, mix-of-sizes.md. Run
 - **What would settle it:** Score both defaults on the same defects and budget
 
-**Fixed in part.** `suites/pull-request.toml` has 2,000 seeds. And the default 100 runs now catch each of the 49 defects, the slowest at run 71.
+**Fixed in part.** `suites/pull-request.toml` has 2,000 seeds. And the default 100 runs then caught each of the 49 defects, the slowest at run 71. That one is caught in 4.4% of runs, and in 0.6.0 [first at seed 132](../tests-changed-for-0.6.0.md#the-rarest-defects).
 
 `fetched-record-overwrites` needs a newer record to overtake a fetch. While one is open, a strategy's prompt between the two nodes now makes that record, or asks for it.
 

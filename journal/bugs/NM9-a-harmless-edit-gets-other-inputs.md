@@ -1,13 +1,16 @@
 # NM9. A harmless edit gives nodes other inputs, and twin runs offer no id to accept
 
-Status: open
+Status: limit
 
 **Found by** a tester of twin runs, a model. Class: no answer. It was in no release.
 
-**Cause.** Each build gets its faults from the strategy, and under `guided` one more write, or another order of sending, can give it others. Nodes then parted with no difference, so there was nothing to accept. Why a write does that has not been traced.
+**Cause.** Each build got its faults from the strategy. `guided` starts an episode for a node with unsynced writes, and draws for each datagram in the order of sending. Both take from one stream of random numbers, so all its later choices shift.
+What a crash kept of the new file was another input too.
 
-**Fix.** Since [NM2](NM2-a-node-that-stops-answering-is-green.md), the first such inputs are a difference, which has an id.
+**Fix.** [Both builds are compared under one schedule](../twin-runs-under-one-schedule.md#the-same-faults), and a file that only one wrote is no input.
 
-**Left.** Little of such a run is compared, so the entry needs `hides_rest`. The new build is not given the old one's schedule.
+**Tests.** `both_builds_get_the_same_faults_whatever_the_strategy_aims_at`, which failed without the fix, and `faults_are_aimed_at_a_write_that_only_one_build_has`.
 
-No case: the tester's scenario of five voters has not been moved among the open bugs.
+**Limit.** One more timer shifts the ids of later ones, and with them latencies and draws. Under one schedule the tester's voters then still had only 2.1% compared. The report offers entries for that.
+
+No case: the nodes really are given other inputs, so 106 is the answer that is meant.

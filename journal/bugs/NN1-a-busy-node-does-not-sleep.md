@@ -1,6 +1,6 @@
 # NN1. `suspend` of a slow plain node with a backlog is only a pause
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: wrong pass, and wrong failure. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `Sim::suspend` first resumes the node. It handles one input, is busy and so paused again, and the branch meant for a node that is down then only pauses it. The resumption also cancels the work under way, while a thread's work goes on during a sleep.
 
-**Case.** `tests/open-bugs/expect NN1`.
+**Fix.** A busy plain node is running, and no longer a paused one. A pause or a sleep holds its work, and a thread's too. See [the design](../slow-processors.md#busy-is-neither-paused-nor-stalled).
+
+**Tests.** `every_scripted_pause_and_sleep_holds_it_and_its_work`, `work_stands_still_during_a_pause_or_a_sleep`.

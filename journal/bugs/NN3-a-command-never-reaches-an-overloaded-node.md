@@ -1,6 +1,6 @@
 # NN3. `command_within` never reaches an overloaded slow plain node
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: wrong failure. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** A busy plain node is a paused one, and with a backlog `next_overdue_command` never finds it running. By the code, a strategy's pause and suspension never strike it either.
 
-**Case.** `tests/open-bugs/expect NN3`.
+**Fix.** The command takes a place among the waiting inputs, and the scheduler keeps it until then, so a crash does not lose it. Drawn pauses and sleeps strike a busy node, and a signal does not wait for it.
+
+**Tests.** `a_command_in_a_span_takes_its_place_in_the_queue`, `drawn_faults_strike_it_and_a_command_in_a_span_comes_once`.

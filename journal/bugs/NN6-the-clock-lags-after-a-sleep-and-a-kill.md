@@ -1,6 +1,6 @@
 # NN6. After a sleep and a kill, a plain node's clock lags for good
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: wrong pass. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `NodeTable::boot` clears the time slept only after a loss of power. That suits `Instant`, but a plain node's lag should count from its process's start.
 
-**Case.** `tests/open-bugs/expect NN6`.
+**Fix.** A plain node's lag counts from its boot.
+
+**Test.** `each_process_of_a_plain_node_takes_its_time_from_the_calendar`.

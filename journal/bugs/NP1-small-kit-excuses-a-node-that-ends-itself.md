@@ -1,6 +1,6 @@
 # NP1. The small kit is green for a node that can never start again
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: wrong pass. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `small/monitor.rs` takes every crash for a departure that the kit caused. Nobody must find such a node, nobody need be found if it is the first bootnode, and each boot of a crash loop puts the probes off, so the run judges nothing.
 
-**Case.** `tests/open-bugs/expect NP1`.
+**Fix.** The monitor tells an exit from a fault. A fault may make a node end, so the network gets its time to settle again. The node must be up by then, and none may end once the faults have been over for `settling`.
+
+**Tests.** `a_node_that_ends_by_itself_must_come_back`, `a_crash_loop_fails`, and for a node that a service manager rightly restarts, `harmless_quirks_pass`.

@@ -1,6 +1,6 @@
 # NP5. Three small faults of the small kit
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: wrong pass, and wrong failure. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** A check is demanded only in runs that have room for it. `must_hold` tests only membership. `Truth::boot` records only a node's first address.
 
-**Case.** `tests/open-bugs/expect NP5`.
+**Fix.** Every run demands every check, and a crowd draws the shape `long` too. `answer-true` refuses an address that the target has never had. A node has its addresses of both families.
+
+**Tests.** `a_check_is_demanded_even_if_the_parameters_leave_it_no_occasion`, `a_crowd_has_long_runs_too`, `a_lookup_may_not_add_the_addresses_of_other_nodes`, `harmless_quirks_pass`.

@@ -1,6 +1,6 @@
 # NQ1. The odds of a run's later failure contradict `branch --at`
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: false claim. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `Stem::has_failure` looks only at an attempt's last failure, and at the time when the attempt ended. So it counts the run's earlier failure, and forgets a match that another failure follows.
 
-**Case.** `tests/open-bugs/expect NQ1`.
+**Fix.** The simulator itself watches for the failure, and leaves out those that came before it in its run. The odds and `--at` ask it with the same attempt. See [the decision](../branches.md#only-an-observation-counts).
+
+**Test.** `a_later_failure_is_not_taken_for_the_one_before_it`, which failed without the fix.

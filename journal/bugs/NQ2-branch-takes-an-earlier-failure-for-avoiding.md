@@ -1,6 +1,6 @@
 # NQ2. `branch` says "avoided" when another failure only came first
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: false claim. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** A branch stops at any failure, and `avoids` takes an attempt that never got there for one that escaped. By the code, the odds count it so too.
 
-**Case.** `tests/open-bugs/expect NQ2`.
+**Fix.** A branch goes on past other failures, and the simulator watches for each instance of the file's own. One that something else ends first has no answer, and counts neither way. See [the decision](../branches.md#only-an-observation-counts).
+
+**Test.** `a_failure_that_comes_first_avoids_nothing`, which failed without the fix.

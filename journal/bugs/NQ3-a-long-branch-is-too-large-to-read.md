@@ -1,6 +1,6 @@
 # NQ3. A long run's failing branch is too large to read
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: a broken promise. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** A branch stores its whole schedule, and `Trace::save_in` does not check the limit that reading has.
 
-**Case.** `tests/open-bugs/expect NQ3`.
+**Fix.** A long schedule is stored as the way to grow its branch again. Every trace is saved through one function, which refuses what could not be read.
+
+**Test.** `the_branch_of_a_long_run_has_a_small_file`, which failed without the fix.

@@ -1,6 +1,6 @@
 # NQ4. `--drop` on a crash's later entry blames the scenario
 
-Status: open
+Status: fixed
 
 **Found by** a tester, a model. Class: a false message. It was in no release.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `begins` matches any decided entry with the step's id, so the schedule is left after the crash has been taken.
 
-**Case.** `tests/open-bugs/expect NQ4`.
+**Fix.** The schedule is left before the step's first entry, whichever was named.
+
+**Test.** `a_step_can_be_dropped_at_any_of_its_entries`, which failed without the fix.

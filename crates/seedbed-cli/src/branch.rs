@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use seedbed_format::{Plan, Seeds, Trace};
+use seedbed_format::{Plan, Recurrence, Seeds, Tally, Trace};
 use seedbed_report::{Names, Status, ToldOdds, json, printable, say, shell_word};
 use seedbed_runner::{Branched, Build, Change, Cores, Options, Runner};
 use serde_json::json;
@@ -61,8 +61,8 @@ pub struct Args {
 struct Counts {
     pass: u64,
     fail: u64,
-    /// Those of the failures that are the file's own.
-    same: u64,
+    /// What they showed about the file's own failure.
+    own: Tally,
     diverged: u64,
     inconclusive: u64,
 }
@@ -113,7 +113,7 @@ impl Args {
         let odds = runner.odds(trace, which, seeds)?;
         say(&ToldOdds::new(&odds, &artifact.get(which).participants).text());
         if json {
-            let points = odds.points.iter().map(|point| json!({"at": point.index, "same": point.fail}));
+            let points = odds.points.iter().map(|point| json!({"at": point.index, "same": point.tally.seen, "unanswered": point.tally.unknown}));
             json::print(&json!({
                 "type": "odds", "runs": odds.tries, "points": Vec::from_iter(points),
                 "rises": Vec::from_iter(odds.rises().map(|(_, rise)| rise.index)),
@@ -137,18 +137,24 @@ impl Args {
         let heading = fate.map_or("after".into(), |fate| format!("as if this {fate}"));
         say(&format!("Branching {heading}:\n{}\n", Names::new(&trunk.participants).line(&trunk.event)));
 
-        if let Some(is_avoided) = trunk.is_avoided {
-            let what = if is_avoided { "is avoided" } else { "still happens" };
-            say(&format!("With the rest of the schedule and no fresh fault, the file's failure {what}.\n"));
+        if let Some((alone, by)) = trunk.alone.as_ref().zip(trunk.same_by()) {
+            let what = match alone {
+                Recurrence::Seen => "the file's failure still happens".into(),
+                Recurrence::Avoided => format!("the file's failure is avoided, or put off past {by}"),
+                Recurrence::Unknown(why) => {
+                    format!("whether the file's failure is avoided is not known: {}", printable(why))
+                }
+            };
+            say(&format!("With the rest of the schedule and no fresh fault, {what}.\n"));
         }
         let mut counts = Counts::default();
-        let take = |seed, branched| match self.record(seed, branched, build, &mut counts, json) {
+        let take = |seed, branched, own| match self.record(seed, branched, own, build, &mut counts, json) {
             Ok(()) => ControlFlow::Continue(()),
             Err(error) => ControlFlow::Break(error),
         };
         runner.branch(trace, &trunk, seeds.iter().copied(), take)?.map_or(Ok(()), Err)?;
 
-        let (Counts { pass, fail, same, diverged, inconclusive }, runs) = (counts, seeds.len());
+        let (Counts { pass, fail, own, diverged, inconclusive }, runs) = (counts, seeds.len());
         let statuses =
             [(diverged, Status::Diverged), (fail, Status::Failed), (inconclusive, Status::Inconclusive)];
         let status = statuses.into_iter().find(|&(count, _)| count > 0).map_or(Status::Passed, |it| it.1);
@@ -156,7 +162,9 @@ impl Args {
             say(&format!("  The other failures are saved in {} too.", self.out.display()));
         }
         let of = trace.artifact().map(|it| (&it.original, it.get(self.stored.which())));
-        if fail > same && of.is_some_and(|(all, of)| of.log.nodes < all.log.nodes && of.horizon.is_some()) {
+        if fail > own.seen.into()
+            && of.is_some_and(|(all, of)| of.log.nodes < all.log.nodes && of.horizon.is_some())
+        {
             say(
                 "note: the shrunk schedule lacks nodes that a check may rely on, so a branch can fail for want of them.",
             );
@@ -166,12 +174,21 @@ impl Args {
             status.word()
         ));
         if let Some(by) = trunk.same_by() {
-            say(&format!("{same} of {runs} had the file's own failure, at the same nodes and by {by}."));
+            let Tally { seen, unknown, .. } = own;
+            say(&format!(
+                "{seen} of {} had the file's own failure, at the same nodes and by {by}.",
+                own.answered()
+            ));
+            if unknown > 0 {
+                say(&format!("{unknown} more had no answer, since something else ended them first."));
+            }
         }
         if json {
+            let own = trunk.same_by().map(|_| own);
             json::print(&json!({
-                "type": "branch", "at": at, "runs": runs, "fail": fail, "same": trunk.same_by().map(|_| same),
-                "avoided": trunk.is_avoided, "pass": pass, "diverged": diverged, "inconclusive": inconclusive,
+                "type": "branch", "at": at, "runs": runs, "fail": fail, "same": own.map(|it| it.seen),
+                "unanswered": own.map(|it| it.unknown), "avoided": trunk.alone.as_ref().and_then(is_seen).map(|it| !it),
+                "pass": pass, "diverged": diverged, "inconclusive": inconclusive,
             }))?;
         }
         Ok(status.into())
@@ -182,28 +199,30 @@ impl Args {
         &self,
         seed: u64,
         branched: Branched,
+        own: Option<Recurrence>,
         build: &Build,
         counts: &mut Counts,
         json: bool,
     ) -> anyhow::Result<()> {
-        let (trace, is_same, what) = match branched {
+        own.iter().for_each(|own| counts.own.add(own));
+        let (trace, what) = match branched {
             Branched::Passed => {
                 counts.pass += 1;
                 return Ok(());
             }
             Branched::Unfinished(why) => {
                 counts.inconclusive += 1;
-                (None, false, format!("did not finish: {why}"))
+                (None, format!("did not finish: {why}"))
             }
             Branched::Diverged(trace) => {
                 counts.diverged += 1;
-                (Some(trace), false, "diverged".into())
+                (Some(trace), "diverged".into())
             }
-            Branched::Failed { trace, is_same } => {
-                (counts.fail, counts.same) = (counts.fail + 1, counts.same + u64::from(is_same));
+            Branched::Failed(trace) => {
+                counts.fail += 1;
                 let of = &trace.artifact().expect("it has failed").original;
                 let what = format!("failed {} at {}", of.failure.check, of.log.time);
-                (Some(trace), is_same, what)
+                (Some(trace), what)
             }
         };
         let file = trace.as_ref().map(|trace| build.save_with(trace, &self.out)).transpose()?;
@@ -215,12 +234,21 @@ impl Args {
         if json {
             let trace = trace.as_deref();
             json::print(&json!({
-                "type": "branched", "seed": seed.to_string(), "same": is_same, "artifact": file,
+                "type": "branched", "seed": seed.to_string(), "same": own.as_ref().and_then(is_seen), "artifact": file,
                 "outcome": trace.map_or("inconclusive".into(), |it| it.outcome().to_string()),
                 "check": trace.and_then(Trace::artifact).map(|it| &it.original.failure.check),
                 "log_hash": trace.and_then(Trace::log).map(|log| log.hash.to_string()),
             }))?;
         }
         Ok(())
+    }
+}
+
+/// Whether the failure happened, if that is known.
+fn is_seen(recurrence: &Recurrence) -> Option<bool> {
+    match recurrence {
+        Recurrence::Seen => Some(true),
+        Recurrence::Avoided => Some(false),
+        Recurrence::Unknown(_) => None,
     }
 }

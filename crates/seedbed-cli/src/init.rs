@@ -394,6 +394,18 @@ fn the_test_profile_gets_what_the_manifest_does_not_choose() {
 }
 
 #[test]
+fn tests_are_optimised_a_little_unless_the_manifest_chooses_a_level() {
+    let level_after = |before: &str| {
+        let mut manifest = before.parse().unwrap();
+        set_test_profile(&mut manifest);
+        manifest["profile"]["test"].get("opt-level").and_then(Item::as_integer)
+    };
+    assert_eq!(level_after("[package]\n"), Some(1));
+    assert_eq!(level_after("[profile.test]\nopt-level = 2\n"), Some(2));
+    assert_eq!(level_after("[profile.dev]\nopt-level = 0\n"), None);
+}
+
+#[test]
 fn an_installation_from_git_pins_its_commit() {
     let source =
         Source::from_record("seedbed-cli 0.1.0 (git+file:///src/seedbed?branch=main#5be0c41a)").unwrap();

@@ -154,8 +154,7 @@ pub fn list_as_written(folder: &Path, file: &Path) -> io::Result<()> {
 
 /// Saves a trace in a file that the user named, with its build beside it.
 pub fn save_as(file: &Path, trace: &Trace, build: &Build) -> anyhow::Result<()> {
-    write_whole(file, 0o666, |out| out.write_all(&trace.encode()))
-        .with_context(|| format!("cannot write {}", file.display()))?;
+    trace.save_as(file).with_context(|| format!("cannot write {}", file.display()))?;
     Ok(build.keep_in(file.parent().unwrap_or(Path::new("")))?)
 }
 

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use fixture::Project;
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, FaultPoint, Impairment, Link, fault_point, reached};
+use seedbed::{Action, Blocking, BlockingNode, FaultPoint, Impairment, Link, fault_point, reached};
 
 /// Queues a job every 100 ms. One that finds the queue full is counted, and lost.
 #[derive(Default)]
@@ -51,6 +51,44 @@ fn jobs(sim: &mut Sim<Queue>) -> Outcome {
     sim.run_for(millis(10_050))?;
     let lost = nodes.iter().filter_map(|&node| sim.view().published::<u32>(node, "lost")).sum::<u32>();
     sim.check("no job is lost", lost == 0)
+}
+
+/// Every 100 ms it writes, and reports if both that and its rollback have failed.
+struct Store;
+
+impl Node for Store {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn boot(_: &(), cx: &mut Context<()>) -> Self {
+        cx.set_timer(millis(100), 0);
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        if fault_point!("write fails") && fault_point!("rollback fails") {
+            cx.emit(&());
+        }
+        cx.set_timer(millis(100), 0);
+    }
+}
+
+#[seedbed::scenario(params(script = "-", declared = false))]
+fn store(sim: &mut Sim<Store>) -> Outcome {
+    let (node, script, is_declared) =
+        (sim.start("ada", ()), sim.param::<String>("script")?, sim.param("declared")?);
+    for name in script.split(',') {
+        let impairment = Impairment::FaultPoint(FaultPoint::named(&name.replace('_', " ")));
+        match name {
+            "-" => sim.allow(Faults::FAULT_POINT),
+            _ if is_declared => sim.declare(sim.now(), Action::Impair { node, impairment, duration: None }),
+            _ => sim.impair(node, impairment),
+        }
+    }
+    sim.never("the store is corrupt", event!(())).during(secs(10))
 }
 
 struct Threads;
@@ -111,4 +149,22 @@ fn a_fault_point_is_a_decision_that_is_shrunk_replayed_and_told() {
     for which in ["", "--shrunk"] {
         project.sh(&format!("seedbed replay {} {which}", group["artifact"])).exits(100).says("Reproduced");
     }
+}
+
+#[test]
+fn a_scenarios_points_must_exist_and_are_on_together() {
+    let project = Project::new();
+    for declared in [false, true] {
+        let run =
+            |script| project.run(&format!("store --seeds 1 --set declared={declared} --set script={script}"));
+        run("write_fails").exits(0);
+        run("write_fails,rollback_fails").exits(100);
+        run("write_fail").exits(2).says("no fault point `write fail`").says("`write fails`");
+    }
+}
+
+#[test]
+fn a_strategy_reaches_a_point_inside_anothers_branch() {
+    let said = Project::new().run("store --seeds 20").exits(100);
+    assert_eq!(said.last("group")["shrunk"]["decisions"], 2);
 }

@@ -15,11 +15,14 @@ const NANOS_PER_SECOND: u128 = 1_000_000_000;
 pub struct Bottleneck {
     /// Bytes a second. It must not be zero.
     pub rate: u64,
-    /// A packet is lost if it finds more than this many bytes ahead of it.
+    /// A packet is lost if it finds more than this many bytes ahead of it. So is a long datagram whose last fragment does.
     pub queue: u32,
 }
 
 impl Bottleneck {
+    /// The most bytes that join a queue as one: a frame of TCP, with the headers of IPv6.
+    pub const PACKET_MAX: u32 = 1520;
+
     /// This many bytes a second, behind Linux's usual queue of 1,000 full packets.
     pub const fn new(rate: u64) -> Self {
         Self { rate, queue: 1_500_000 }
@@ -36,7 +39,8 @@ impl Bottleneck {
         let backlog = free_at.max(now) - now;
         let nanos = (u128::from(bytes) * NANOS_PER_SECOND).div_ceil(self.rate.max(1).into());
         let ahead = self.bytes_in(backlog);
-        (ahead <= self.queue).then(|| Stay { ahead, time: backlog + Duration::from_nanos_u128(nanos) })
+        let is_taken = ahead.saturating_add(bytes.saturating_sub(Self::PACKET_MAX)) <= self.queue;
+        is_taken.then(|| Stay { ahead, time: backlog + Duration::from_nanos_u128(nanos) })
     }
 }
 

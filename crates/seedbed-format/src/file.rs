@@ -128,8 +128,25 @@ impl Trace {
         let file = self.encode();
         let path = directory.join(self.file_name(Digest::of(&file)));
         for (path, file) in self.later_files(&path).chain([(path.clone(), file)]) {
-            write_whole(&path, 0o666, |out| out.write_all(&file))?;
+            write_readable(&path, &file)?;
         }
         Ok(path)
     }
+
+    /// Writes the file at `path`, whole or not at all.
+    pub fn save_as(&self, path: &Path) -> io::Result<()> {
+        write_readable(path, &self.encode())
+    }
+}
+
+/// Writes a trace's bytes, unless they could not be read back.
+fn write_readable(path: &Path, file: &[u8]) -> io::Result<()> {
+    if file.len() > Trace::BYTES_MAX {
+        let (size, limit) = (file.len().div_ceil(1 << 20), Trace::BYTES_MAX >> 20);
+        let why = format!(
+            "the run's file would have {size} MiB, and none over {limit} MiB can be read; use a shorter run or a shrunk schedule"
+        );
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, why));
+    }
+    write_whole(path, 0o666, |out| out.write_all(file))
 }

@@ -79,10 +79,20 @@ pub enum Impairment {
     /// Its work takes virtual time, and its inputs wait meanwhile.
     SlowProcessor(Slowness),
     /// Its own interface has this MTU, of at least 1,280 bytes. A longer datagram is fragmented, or its send fails with
-    /// `EMSGSIZE` if its socket forbids that.
+    /// `EMSGSIZE` if its socket forbids that. A longer packet that arrives is lost.
     InterfaceMtu(u16),
     /// This `fault_point!` in its code is true.
     FaultPoint(seedbed_node::FaultPoint),
+}
+
+impl Impairment {
+    /// Whether the two are of one kind, so that a node has only one of them at a time. Each fault point is a kind.
+    pub fn is_like(self, other: Self) -> bool {
+        match self {
+            Self::FaultPoint(_) => self == other,
+            _ => std::mem::discriminant(&self) == std::mem::discriminant(&other),
+        }
+    }
 }
 
 /// What work costs on a slow processor. Each thread has a processor of its own.

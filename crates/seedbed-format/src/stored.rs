@@ -10,7 +10,8 @@ use crate::clip::{clipped, clipped_to};
 use crate::digest::Digest;
 use crate::encoding::{compact, tagged};
 use crate::log::{Entry, What};
-use crate::schedule::Schedule;
+use crate::schedule::{Decision, Schedule};
+use crate::until::Until;
 
 /// An artifact's copy of a schedule.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +30,55 @@ pub enum StoredSchedule {
         /// How many decisions took effect, or 0 if the failure was only counted.
         decisions: u64,
     },
+    /// The schedule that a branch records with the artifact's own build.
+    Branched {
+        /// How to grow that branch again.
+        origin: Box<Origin>,
+        /// The [digest](Schedule::digest) that checks it.
+        digest: Digest,
+        /// How many decisions it has.
+        decisions: u64,
+    },
+}
+
+/// Where a [branch](crate::Branch) came from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The schedule that it left.
+    pub stem: StoredSchedule,
+    /// Where the attempt stops that regenerates that schedule.
+    pub until: Until,
+    /// What was changed in it.
+    pub edit: Edit,
+    /// See [`Branch::after`](crate::Branch::after).
+    pub after: u64,
+    /// See [`Branch::seed`](crate::Branch::seed).
+    pub seed: u64,
+}
+
+/// A change to the decisions of a schedule.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edit {
+    /// The places of those that are removed.
+    pub removed: Vec<u64>,
+    /// One that is then inserted, with its place.
+    #[serde(with = "compact")]
+    pub added: Option<(u64, Decision)>,
+}
+
+impl Edit {
+    /// The changed schedule.
+    pub fn applied_to(&self, mut schedule: Schedule) -> Schedule {
+        if *self != Self::default() {
+            let mut places = 0..;
+            schedule.decisions.retain(|_| places.next().is_some_and(|place| !self.removed.contains(&place)));
+            if let Some((place, decision)) = self.added.clone() {
+                let place = schedule.decisions.len().min(place as usize);
+                schedule.decisions.insert(place, decision);
+            }
+        }
+        schedule
+    }
 }
 
 impl StoredSchedule {
@@ -45,11 +95,21 @@ impl StoredSchedule {
         Self::Digested { digest: recorded.digest(), decisions: recorded.decisions.len() as u64 }
     }
 
+    /// How to store the schedule that a branch recorded.
+    pub fn of_branch(recorded: &Schedule, origin: Origin) -> Self {
+        match Self::original(recorded) {
+            Self::Digested { digest, decisions } => {
+                Self::Branched { origin: origin.into(), digest, decisions }
+            }
+            whole => whole,
+        }
+    }
+
     /// The schedule, unless it has to be regenerated.
     pub fn whole(&self) -> Option<&Schedule> {
         match self {
             Self::Whole(schedule) => Some(schedule),
-            Self::Digested { .. } | Self::Seeded { .. } => None,
+            Self::Digested { .. } | Self::Seeded { .. } | Self::Branched { .. } => None,
         }
     }
 
@@ -57,7 +117,9 @@ impl StoredSchedule {
     pub fn decisions(&self) -> u64 {
         match self {
             Self::Whole(schedule) => schedule.decisions.len() as u64,
-            Self::Digested { decisions, .. } | Self::Seeded { decisions } => *decisions,
+            Self::Digested { decisions, .. }
+            | Self::Seeded { decisions }
+            | Self::Branched { decisions, .. } => *decisions,
         }
     }
 
@@ -65,7 +127,7 @@ impl StoredSchedule {
     pub fn matches(&self, schedule: &Schedule) -> bool {
         match self {
             Self::Whole(whole) => whole == schedule,
-            Self::Digested { digest, .. } => *digest == schedule.digest(),
+            Self::Digested { digest, .. } | Self::Branched { digest, .. } => *digest == schedule.digest(),
             Self::Seeded { .. } => true,
         }
     }

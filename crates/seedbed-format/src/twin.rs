@@ -40,10 +40,9 @@ pub struct Twins {
     pub differences: Vec<(Difference, u64)>,
     /// Whether a node that was still being compared did the same things in another order.
     pub is_shuffled: bool,
-    /// For each number or order that differs, whether the old build varies it at that instant when its nodes draw other
-    /// random numbers. One is left out if they then never got that far alike.
+    /// For each detail that differs, whether the old build varies those very values when its nodes draw other random numbers.
     #[serde(default)]
-    pub drawn: BTreeMap<String, bool>,
+    pub drawn: BTreeMap<String, Redrawn>,
     /// How many outputs the nodes had.
     pub outputs: u64,
     /// How many of them came before their nodes had parted, and so were compared.
@@ -61,6 +60,32 @@ pub struct Twins {
 impl Twins {
     /// How many differences, and how many families, a run may list.
     pub const LISTED_MAX: usize = 64;
+}
+
+/// What became of the values in which two builds differ, once the old one drew other random numbers. Those that it then
+/// never reached are not counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redrawn {
+    /// How many varied.
+    pub varied: u64,
+    /// How many of those first stayed the same in half of the executions that a run may have, as a tossed coin can.
+    pub slow: u64,
+    /// How many never varied.
+    pub steady: u64,
+}
+
+impl Redrawn {
+    /// Adds the counts of another run.
+    pub fn add(&mut self, other: Self) {
+        self.varied = self.varied.saturating_add(other.varied);
+        self.slow = self.slow.saturating_add(other.slow);
+        self.steady = self.steady.saturating_add(other.steady);
+    }
+
+    /// Whether they are all drawn at random. One that never varied can be chance only as far as the slow ones show it.
+    pub fn is_drawn(&self) -> bool {
+        self.varied > 0 && self.steady <= self.slow
+    }
 }
 
 /// What a node did differently at one instant, although it had been given the same. It has no names, times or counts.

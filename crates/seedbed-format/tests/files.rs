@@ -9,11 +9,15 @@ use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::RngSeed;
 use rmpv::Value;
+use seedbed_format::bottleneck::{Bottleneck, Direction};
 use seedbed_format::encoding::compact;
-use seedbed_format::log::What;
-use seedbed_format::schedule::{Decision, Fate, Impairment, NatKind, StreamFault};
+use seedbed_format::log::{Loss, What};
+use seedbed_format::schedule::{
+    Action, Decision, Fate, Impairment, MachineChange, NatKind, Slowness, StreamFault,
+};
+use seedbed_format::streams::StreamNews;
 use seedbed_format::{
-    DecodeError, Digest, Evidence, NodeId, Plan, RunOutcome, Shrunk, Strategy, Suite, Trace,
+    DecodeError, Digest, Evidence, NodeId, Plan, RunOutcome, Shrunk, StoredSchedule, Strategy, Suite, Trace,
 };
 
 const PASS: &[u8] = include_bytes!("samples/pass.seedbed");
@@ -77,6 +81,22 @@ const RELEASED_5: [&[u8]; 4] = [
     include_bytes!("samples/searched-5.seedbed"),
     include_bytes!("samples/listed-5.seedbed"),
 ];
+
+const SAMPLES_6: [&[u8]; 4] = [
+    include_bytes!("samples/pass-6.seedbed"),
+    include_bytes!("samples/fail-6.seedbed"),
+    include_bytes!("samples/diverged-6.seedbed"),
+    include_bytes!("samples/inconclusive-6.seedbed"),
+];
+const LONG_6: &[u8] = include_bytes!("samples/long-6.seedbed");
+const HAZARDS_6: &[u8] = include_bytes!("samples/hazards-6.seedbed");
+const INTERFACE_6: &[u8] = include_bytes!("samples/interface-6.seedbed");
+const CROWD_6: &[u8] = include_bytes!("samples/crowd-6.seedbed");
+/// A branch of a branch, of which the first left out a step.
+const BRANCH_6: &[u8] = include_bytes!("samples/branch-6.seedbed");
+const CHANGE_6: &[u8] = include_bytes!("samples/change-6.seedbed");
+const LIBRARIES_6: &[u8] = include_bytes!("samples/libraries-6.seedbed");
+const LISTED_6: &[u8] = include_bytes!("samples/listed-6.seedbed");
 
 fn every_version() -> Vec<&'static [u8]> {
     [SAMPLES, SAMPLES_2, SAMPLES_3].concat()
@@ -172,6 +192,82 @@ fn each_sample_of_version_5_is_written_back_whole() {
 }
 
 #[test]
+fn each_sample_of_version_6_is_written_back_whole() {
+    let added = [LONG_6, HAZARDS_6, INTERFACE_6, CROWD_6, BRANCH_6, CHANGE_6, LIBRARIES_6, LISTED_6];
+    for file in SAMPLES_6.into_iter().chain(added) {
+        assert_eq!((file[8], body(&Trace::decode(file).unwrap().encode())), (6, body(file)));
+    }
+}
+
+/// Schedules store them by position, so only their meaning shows if two have changed places.
+#[test]
+fn the_steps_and_entries_that_version_6_added_still_mean_what_they_meant() {
+    let artifact = |file| Trace::decode(file).unwrap().artifact().unwrap().clone();
+    let (hazards, [ada, bob]) = (artifact(HAZARDS_6), [0, 1].map(NodeId));
+    let actions =
+        hazards.shrunk.schedule.whole().unwrap().decisions.stream().map(|decision| match decision {
+            Decision::Step(step) => step.action,
+            other => panic!("{other:?}"),
+        });
+    let ms = Duration::from_millis;
+    let impair = |node, impairment| Action::Impair { node, impairment, duration: Some(ms(900)) };
+    let expected = [
+        impair(
+            bob,
+            Impairment::SlowProcessor(Slowness { per_input: ms(2), per_block: Duration::from_nanos(3) }),
+        ),
+        impair(ada, Impairment::Uplink(Bottleneck { rate: 32_000, queue: 4000 })),
+        impair(bob, Impairment::Downlink(Bottleneck { rate: 64_000, queue: 3000 })),
+        impair(ada, Impairment::InterfaceMtu(1300)),
+        impair(ada, Impairment::FaultPoint(seedbed_node::FaultPoint::named("table is full"))),
+        Action::Suspend { node: bob, duration: ms(700) },
+        Action::Roam(bob),
+    ];
+    assert_eq!(Vec::from_iter(actions), expected);
+
+    let events = [hazards.events(), artifact(INTERFACE_6).events()].concat();
+    let has = |is_wanted: &dyn Fn(&What) -> bool| events.iter().any(|entry| is_wanted(&entry.what));
+    for loss in [Loss::Overflow, Loss::UplinkFull, Loss::DownlinkFull, Loss::Asleep] {
+        assert!(has(&|what| matches!(what, What::Drop(_, it) if *it == loss)), "{loss:?}");
+    }
+    for direction in [Direction::Up, Direction::Down] {
+        assert!(has(&|what| matches!(what, What::Queue(_, it, stay) if *it == direction && stay.ahead > 0)));
+    }
+    assert!(has(&|what| matches!(what, What::Busy(time, None) if *time >= ms(2))));
+    assert!(has(&|what| matches!(what, What::Machine(MachineChange::Roamed(_)))));
+    assert!(has(&|what| matches!(what, What::Machine(MachineChange::Suspended))));
+    assert!(has(&|what| matches!(what, What::StreamNews(StreamNews::Interface))));
+}
+
+#[test]
+fn the_records_that_version_6_added_still_mean_what_they_meant() {
+    let [crowd, branch, change, linked, listed] =
+        [CROWD_6, BRANCH_6, CHANGE_6, LIBRARIES_6, LISTED_6].map(|file| Trace::decode(file).unwrap());
+
+    let large = crowd.artifact().unwrap();
+    assert!(large.crowd.is_some_and(|crowd| !crowd.needs_fault) && large.shrunk.log.nodes == 9);
+    assert_eq!(large.shrunk.witness.as_ref().unwrap().cause, "it was not alone");
+    assert_eq!(large.explanation.as_ref().unwrap().shrunk.log.nodes, 2);
+
+    let origin = |stored: &StoredSchedule| match stored {
+        StoredSchedule::Branched { origin, .. } => origin.clone(),
+        other => panic!("{other:?}"),
+    };
+    let second = origin(&branch.artifact().unwrap().original.schedule);
+    let first = origin(&second.stem);
+    assert_eq!([first.after, first.seed, second.after, second.seed], [0, 3, 100, 5]);
+    assert!(first.edit.removed == [0] && matches!(first.edit.added, Some((0, Decision::Step(_)))));
+    assert!(matches!(first.stem, StoredSchedule::Digested { decisions: 3000, .. }));
+
+    let example = change.change.unwrap();
+    assert_eq!(example.difference.more, [("datagram Ping".into(), true)].into());
+    assert!(example.against != change.build && !example.schedule.decisions.is_empty());
+
+    assert!(crowd.has_dial && linked.libraries.keys().eq(["libz.so.1"]));
+    assert!(listed.known.0.iter().map(|symptom| symptom.wide).eq([true]));
+}
+
+#[test]
 fn what_version_5_added_still_means_what_it_meant() {
     let [stock, kept, searched, listed] = RELEASED_5.map(|file| Trace::decode(file).unwrap());
     assert!(stock.flags.knows_dependencies() && stock.flags.profile() == Some("test"));
@@ -228,6 +324,7 @@ fn the_samples_still_mean_what_they_meant() {
     assert_meaning(SAMPLES_3);
     assert_meaning(SAMPLES_4);
     assert_meaning(SAMPLES_5);
+    assert_meaning(SAMPLES_6);
 }
 
 fn assert_meaning(samples: [&[u8]; 4]) {
@@ -257,7 +354,7 @@ fn assert_meaning(samples: [&[u8]; 4]) {
 
 #[test]
 fn the_sample_of_a_long_failure_holds_the_digest_of_its_original_schedule() {
-    for file in [LONG, LONG_2, LONG_3, LONG_4, LONG_5] {
+    for file in [LONG, LONG_2, LONG_3, LONG_4, LONG_5, LONG_6] {
         let trace = Trace::decode(file).unwrap();
         let artifact = trace.artifact().unwrap();
         assert_eq!(
@@ -352,4 +449,16 @@ fn a_later_failure_keeps_all_of_the_name_that_the_user_chose() {
         ["run.0", "run.1", "run.seedbed"].map(second),
         ["run.0.failure2.seedbed", "run.1.failure2.seedbed", "run.failure2.seedbed"]
     );
+}
+
+#[test]
+fn a_file_that_could_not_be_read_is_not_saved() {
+    let folder = tempfile::tempdir().unwrap();
+    let (small, path) = (Trace::decode(PASS).unwrap(), folder.path().join("own.seedbed"));
+    small.save_as(&path).unwrap();
+    let large = small.with_evidence(Evidence::Inconclusive(vec!["x".repeat(Trace::BYTES_MAX)]));
+    for error in [large.save_in(folder.path()).unwrap_err(), large.save_as(&path).unwrap_err()] {
+        assert!(error.to_string().contains("would have 65 MiB"), "{error}");
+    }
+    assert_eq!((folder.path().read_dir().unwrap().count(), Trace::read(&path).unwrap()), (1, small));
 }

@@ -201,6 +201,11 @@ impl Descriptors {
         likely.and_then(|id| self.descriptions.get(id.0)).inspect(|description| prefetch(*description));
     }
 
+    /// How many objects are open.
+    pub fn count(&self) -> usize {
+        self.descriptions.len()
+    }
+
     /// Every open object.
     pub fn objects(&self) -> impl Iterator<Item = (ObjectId, &Object)> {
         self.descriptions.iter().map(|(index, description)| (ObjectId(index), &description.object))

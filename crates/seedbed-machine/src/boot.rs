@@ -104,6 +104,11 @@ pub trait HostedBoot {
         0
     }
 
+    /// What else it holds, if the host counts that.
+    fn handles(&self) -> crate::messages::Handles {
+        crate::messages::Handles::NONE
+    }
+
     /// A line for each of the node's threads that says where it waits. There are none unless that could explain why
     /// the node does nothing.
     fn describe_threads(&mut self) -> Vec<String> {

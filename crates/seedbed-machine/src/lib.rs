@@ -17,6 +17,7 @@ pub mod dice;
 pub mod disk;
 pub mod effects;
 pub mod encoding;
+pub mod fault_points;
 pub mod halts;
 mod local_nodes;
 pub mod messages;

@@ -47,6 +47,7 @@ pub enum Question<'a> {
     WouldDieOf(Signal),
     CalendarLead,
     LiveBytes,
+    Handles,
     IsDiskFull(VirtualTime),
     UnsettledAlong(&'a str),
     ReadFile { path: &'a str, operations: u64 },
@@ -71,6 +72,7 @@ pub enum Inquiry<'a> {
 pub enum Answer {
     Whether(bool),
     Count(usize),
+    Handles(Handles),
     Time(Duration),
     Inodes(Vec<InodeId>),
     Contents(Option<Vec<u8>>),
@@ -96,10 +98,24 @@ pub enum Fate {
     Fails(#[serde(with = "seedbed_format::encoding::tagged")] Box<Failure>),
 }
 
+/// What a boot holds besides memory and timers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handles {
+    /// Its open files, sockets and the like. The duplicates of a descriptor count once.
+    pub files: usize,
+    /// The unfinished tasks of the runtime that seedbed made for it, if it is a `TokioNode`.
+    pub tasks: usize,
+}
+
+impl Handles {
+    pub const NONE: Self = Self { files: 0, tasks: 0 };
+}
+
 /// The answers that the world may want of a node after any turn. A node that has run ahead could no longer give them.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Summary {
     pub live_bytes: usize,
+    pub handles: Handles,
     pub may_be_deadlocked: bool,
     /// Whether its [`Fate`] is known to be `Idles`, with no need to run it on.
     pub idles: bool,
@@ -107,7 +123,8 @@ pub struct Summary {
 
 impl Summary {
     /// That of a node with no boot.
-    pub const DOWN: Self = Self { live_bytes: 0, may_be_deadlocked: false, idles: true };
+    pub const DOWN: Self =
+        Self { live_bytes: 0, handles: Handles::NONE, may_be_deadlocked: false, idles: true };
 }
 
 /// What will probably be needed soon. See [`prefetch`](crate::prefetch).

@@ -15,7 +15,7 @@ use crate::boot::BootHost;
 use crate::busy::Allowance;
 use crate::disk::{DiskUpdate, InodeId};
 use crate::effects::Effects;
-use crate::messages::{Answer, CodeId, Fate, Hint, Inquiry, Order, Question, Summary};
+use crate::messages::{Answer, CodeId, Fate, Handles, Hint, Inquiry, Order, Question, Summary};
 use crate::process::{Code, Program};
 use crate::shards::Shards;
 use crate::streams::{Ends, Segment, StackCall, StackOutput};
@@ -95,6 +95,11 @@ impl dyn Nodes + '_ {
     #[inline]
     pub fn live_bytes(&self, node: NodeId) -> usize {
         expect!(Count, self.ask(node, Question::LiveBytes))
+    }
+
+    /// What else it holds.
+    pub fn handles(&self, node: NodeId) -> Handles {
+        expect!(Handles, self.ask(node, Question::Handles))
     }
 
     pub fn is_disk_full(&self, node: NodeId, now: VirtualTime) -> bool {

@@ -152,8 +152,8 @@ pub struct Conditions {
     pub uplink: Option<Uplink>,
     /// What it is told to do wrong, if it is a bad peer.
     pub misconduct: Option<seedbed_node::Misconduct>,
-    /// The `fault_point!` that is true, if one is.
-    pub fault_point: Option<seedbed_node::FaultPoint>,
+    /// The `fault_point!` that are true, if any is.
+    pub fault_points: Option<crate::fault_points::FaultPoints>,
     /// Where its machine forwards DNS queries, if there is a name server.
     pub name_server: Option<std::net::IpAddr>,
     /// Whether it has just resumed, and datagrams that arrived during its pause are still to come.
@@ -192,7 +192,7 @@ pub enum Resumption {
     EventsFirst,
     /// The wait is interrupted, like any other. A runtime fires its timers before it looks again.
     TimersFirst,
-    /// The whole machine has slept or been busy, so no wait is cut short and no signal is sent.
+    /// The whole machine has slept, so no wait is cut short and no signal is sent.
     Unnoticed,
 }
 

@@ -94,7 +94,7 @@ impl Port for TurnPort<'_> {
         /// A loop that passes no more points than this takes no more room for each round.
         const RECENT: usize = 64;
         fault.inspect(|_| self.effects.note_reliance(Reliance::FaultPoint));
-        let is_on = fault.is_some() && fault == self.conditions.fault_point;
+        let is_on = fault.zip(self.conditions.fault_points).is_some_and(|(point, on)| on.contains(point));
         let recent = self.effects.list.iter_mut().rev().take(RECENT).map_while(|effect| match effect {
             Effect::CodePoint { index, times, .. } => Some((*index, times)),
             _ => None,

@@ -5,7 +5,10 @@ use std::net::SocketAddr;
 use crate::address;
 
 /// The bytes of a stream in one Ethernet frame.
-pub(crate) const FRAME: usize = 1448;
+pub const FRAME: usize = 1448;
+
+/// The MTU of Ethernet, which an interface has unless it is given another.
+pub const USUAL_MTU: u16 = 1500;
 
 /// The size of a UDP socket's buffers, unless it asks for another.
 pub const SOCKET_BUFFER: usize = 212_992;
@@ -28,7 +31,15 @@ pub fn udp_size(length: u32, to: SocketAddr) -> u32 {
     length + udp_headers(to)
 }
 
-/// The same for a segment, each of whose frames has headers.
+/// The size of the longest packet in which such a datagram leaves an interface with this MTU.
+pub fn longest_fragment(length: u32, to: SocketAddr, mtu: u16) -> u32 {
+    const FRAGMENT_HEADER_V6: u32 = 8;
+    let (whole, mtu) = (udp_size(length, to), u32::from(mtu));
+    let headers = ip_header(to) + if address::is_ipv6(to) { FRAGMENT_HEADER_V6 } else { 0 };
+    if whole <= mtu { whole } else { headers + mtu.saturating_sub(headers) / 8 * 8 }
+}
+
+/// The size of a segment with so long a payload, each of whose frames has headers.
 pub fn tcp_size(length: u32, to: SocketAddr) -> u32 {
     length + length.div_ceil(FRAME as u32).max(1) * (ip_header(to) + TCP_HEADER)
 }

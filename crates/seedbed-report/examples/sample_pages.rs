@@ -7,7 +7,7 @@ mod fixture;
 use fixture::{ADA, BOB, Log};
 use seedbed_format::log::{Datagram, Loss, What};
 use seedbed_format::schedule::{Impairment, MachineChange};
-use seedbed_format::{Artifact, Evidence, NodeId, Odds, OddsAfter, Reproduction, VirtualTime};
+use seedbed_format::{Artifact, Evidence, NodeId, Odds, OddsAfter, Reproduction, Tally, VirtualTime};
 use seedbed_report::view::{Excerpt, Timeline, page, page_of_report};
 use seedbed_report::{Capture, Names, ToldOdds};
 use std::fs::{self, File};
@@ -82,8 +82,8 @@ fn main() -> std::io::Result<()> {
 fn odds((of, log): (Reproduction, Log)) -> ToldOdds {
     let last = log.entries.len() as u64 - 1;
     let points = log.entries.into_iter().map(|entry| {
-        let fail = [(last - 1, 50), (11, 30)].into_iter().find(|it| entry.index >= it.0).map_or(2, |it| it.1);
-        OddsAfter { index: entry.index, entry, fail }
+        let seen = [(last - 1, 50), (11, 30)].into_iter().find(|it| entry.index >= it.0).map_or(2, |it| it.1);
+        OddsAfter { index: entry.index, entry, tally: Tally { seen, avoided: 50 - seen, unknown: 0 } }
     });
     ToldOdds::new(&Odds { tries: 50, by: of.log.time, points: points.collect() }, &of.participants)
 }

@@ -1,6 +1,6 @@
 //! Since when a failure was inevitable, in words and as a plot. No count is given without its number of tries.
 
-use seedbed_format::{Odds, OddsAfter, Participant};
+use seedbed_format::{Odds, OddsAfter, Participant, Tally};
 
 use crate::text::clipped;
 use crate::wording::Names;
@@ -40,14 +40,24 @@ impl ToldOdds {
     pub fn new(odds @ Odds { tries, by, points }: &Odds, participants: &[Participant]) -> Self {
         let (names, last_event) = (Names::new(participants), points.last().map_or(0, |last| last.index));
         let x = |point: &OddsAfter| WIDTH * point.index as f64 / last_event.max(1) as f64;
-        let y = |point: &OddsAfter| HEIGHT * (1.0 - f64::from(point.fail) / f64::from(*tries));
+        let y = |OddsAfter { tally, .. }: &OddsAfter| {
+            HEIGHT * (1.0 - f64::from(tally.seen) / f64::from(tally.answered().max(1)))
+        };
         let certain = odds.certain_after().map(|point| point.index);
-        let mark = |point @ OddsAfter { index, entry, fail }: &OddsAfter| {
+        let mark = |point @ OddsAfter { index, entry, tally }: &OddsAfter| {
             let before = odds.rises().find(|(_, rise)| rise.index == *index).map(|(before, _)| before);
-            let count = match before {
-                Some(before) => format!("{fail} of {tries} fail, up from {before}"),
-                None => format!("{fail} of {tries} fail"),
-            };
+            let Tally { seen, unknown, .. } = *tally;
+            let mut count = format!("{seen} of {} fail", tally.answered());
+            match before {
+                Some(before) if before.answered() == tally.answered() => {
+                    count += &format!(", up from {}", before.seen)
+                }
+                Some(before) => count += &format!(", up from {} of {}", before.seen, before.answered()),
+                None => {}
+            }
+            if unknown > 0 {
+                count += &format!(" ({unknown} more had no answer)");
+            }
             let is_certain = certain == Some(*index);
             let text = format!("{} {} {}", entry.time, names.who(entry, None), names.what(entry));
             (is_certain || before.is_some() || *index == 0).then(|| Mark {
@@ -62,11 +72,16 @@ impl ToldOdds {
                 text: clipped(&text, EVENT_LENGTH_MAX),
             })
         };
-        let corners = Vec::from_iter(points.iter().map(|point| format!("{:.1} {:.1}", x(point), y(point))));
+        let answered = points.iter().filter(|point| point.tally.answered() > 0);
+        let corners = Vec::from_iter(answered.map(|point| format!("{:.1} {:.1}", x(point), y(point))));
+        let mut caption = format!(
+            "Of {tries} branches with fresh faults after an event, how many have this failure by {by}"
+        );
+        if points.iter().any(|point| point.tally.unknown > 0) {
+            caption += ", as a share of those that nothing else ended first";
+        }
         Self {
-            caption: format!(
-                "Of {tries} branches with fresh faults after an event, how many have this failure by {by}"
-            ),
+            caption,
             tries: *tries,
             marks: points.iter().filter_map(mark).collect(),
             line: format!("M{}", corners.join("L")),

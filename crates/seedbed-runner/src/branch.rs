@@ -1,7 +1,7 @@
 //! Replaying a file up to an event, and going on from there with fresh seeds.
 //!
 //! A branch is an ordinary attempt, which records its decisions. So one that fails is replayed from those, and is stored
-//! like any failure that has yet to be shrunk.
+//! like any failure that has yet to be shrunk. A long schedule is stored as the way to grow that branch again.
 
 mod change;
 mod odds;
@@ -11,14 +11,15 @@ use std::ops::ControlFlow;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::protocol::Version;
 use seedbed_format::{
-    Artifact, Attempt, Branch, Choices, Ending, Evidence, Failure, Odds, Participant, Run, Schedule,
-    Strategy, Trace, Until, VirtualTime, Which,
+    Artifact, Attempt, Branch, Choices, Edit, Ending, Evidence, Horizon, Odds, Origin, Participant,
+    Recurrence, Run, Schedule, Sought, StoredSchedule, Strategy, Trace, Until, VirtualTime, Which,
 };
 
 pub use self::change::Change;
 use crate::confirm::Confirmed;
 use crate::error::or_why_hopeless;
 use crate::executor::{Order, Priority};
+use crate::runner::On;
 use crate::{Error, Runner};
 
 /// What the branches from one event have in common.
@@ -28,8 +29,8 @@ pub struct Trunk {
     pub event: Entry,
     /// The nodes that take part.
     pub participants: Vec<Participant>,
-    /// If the event was changed, whether that alone avoids the file's failure, with the rest of its schedule and no fresh fault.
-    pub is_avoided: Option<bool>,
+    /// If the event was changed, what became of the file's failure with the rest of its schedule and no fresh fault.
+    pub alone: Option<Recurrence>,
     /// The position of the last entry that they keep, in the log of the changed schedule.
     after: u64,
     stem: Stem,
@@ -39,10 +40,15 @@ pub struct Trunk {
 #[derive(Clone, Debug)]
 struct Stem {
     run: Run,
+    /// With the edit applied.
     schedule: Schedule,
+    /// The schedule before that, as a branch's file stores it.
+    stored: StoredSchedule,
+    edit: Edit,
     until: Until,
+    horizon: Option<Horizon>,
     /// The file's failure, and the time by which a branch must have it.
-    failure: Option<(Failure, VirtualTime)>,
+    failure: Option<(Sought, VirtualTime)>,
 }
 
 /// How a branch ended.
@@ -51,12 +57,7 @@ pub enum Branched {
     /// Every check held.
     Passed,
     /// A check failed, and did so again in a replay.
-    Failed {
-        /// Its file.
-        trace: Box<Trace>,
-        /// Whether that is the failure of the file that it left.
-        is_same: bool,
-    },
+    Failed(Box<Trace>),
     /// It failed, and its replay had another log.
     Diverged(Box<Trace>),
     /// It did not finish, for this reason.
@@ -76,14 +77,13 @@ impl Stem {
         Attempt { until: self.until.clone(), ..Attempt::new(self.run.clone(), choices) }
     }
 
-    /// Whether `ending` fails the same check for the same cause at the same nodes, and not much later. Its circumstances
-    /// may differ, since fresh faults add to those.
-    fn has_failure(&self, ending: &Ending) -> bool {
-        self.failure.as_ref().zip(ending.conclusion.failure()).is_some_and(|((own, by), found)| {
-            (&own.check, &own.cause, &own.location, &own.nodes)
-                == (&found.check, &found.cause, &found.location, &found.nodes)
-                && ending.time <= *by
-        })
+    fn apply(&mut self, edit: Edit) {
+        self.schedule = edit.applied_to(std::mem::take(&mut self.schedule));
+        self.edit = edit;
+    }
+
+    fn origin(&self, after: u64, seed: u64) -> Origin {
+        Origin { stem: self.stored.clone(), until: self.until.clone(), edit: self.edit.clone(), after, seed }
     }
 }
 
@@ -102,7 +102,7 @@ impl Runner {
         let event = event.ok_or_else(|| {
             Error::Input(format!("there is no event {at}: the log has {events}, which count from 0"))
         })?;
-        let trunk = Trunk { event, participants, is_avoided: None, after: at, stem };
+        let trunk = Trunk { event, participants, alone: None, after: at, stem };
         match change {
             Some(change) => self.changed(trunk, change),
             None => Ok(trunk),
@@ -122,8 +122,26 @@ impl Runner {
         let schedule = ending.schedule.take().expect("an attempt with a log reports its schedule");
         let of = trace.artifact().map(|artifact| artifact.get(which));
         let until = of.map(|of| of.until.clone()).unwrap_or_default();
-        let failure = ending.conclusion.failure().map(|it| (it.clone(), ending.time + Odds::SLACK));
-        Ok((Stem { run: trace.run.clone(), schedule, until, failure }, ending))
+        let failure = ending.conclusion.failure().map(|failure| {
+            let earlier = ending.conclusion.earlier_failures().iter().map(|it| it.signature()).collect();
+            (Sought { failure: failure.clone(), earlier }, ending.time + Odds::SLACK)
+        });
+        let stored = match of.map(|of| &of.schedule) {
+            Some(regenerated) if regenerated.whole().is_none() => regenerated.clone(),
+            None if trace.schedule.is_none() => StoredSchedule::original(&schedule),
+            _ => StoredSchedule::Whole(schedule.clone()),
+        };
+        let (run, horizon) = (trace.run.clone(), of.and_then(|of| of.horizon));
+        Ok((Stem { run, schedule, stored, edit: Edit::default(), until, horizon, failure }, ending))
+    }
+
+    /// Whether `attempt` has the stem's failure in time, if that has one. It goes on past any other.
+    fn recurrence_in(&mut self, stem: &Stem, attempt: Attempt) -> Result<Option<Recurrence>, Error> {
+        let Some((sought, give_up_at)) = stem.failure.clone() else { return Ok(None) };
+        let attempt = Attempt { sought: Some(sought.into()), give_up_at, until: Until::End, ..attempt };
+        let ending = or_why_hopeless(self.execute(On::First, &attempt, &mut drop))?;
+        let told = ending.and_then(|it| it.recurrence.ok_or_else(|| "the scenario did not start".into()));
+        Ok(Some(told.unwrap_or_else(Recurrence::Unknown)))
     }
 
     /// Refuses a trace that can have no branches.
@@ -139,20 +157,26 @@ impl Runner {
     }
 
     /// Executes a branch of `trunk` for each seed, to the scenario's end, and passes them to `take` in order until it breaks.
+    /// Each comes with what it showed about the file's failure, if that has one.
     pub fn branch<B>(
         &mut self,
         trace: &Trace,
         trunk: &Trunk,
         seeds: impl Iterator<Item = u64> + Send,
-        mut take: impl FnMut(u64, Branched) -> ControlFlow<B>,
+        mut take: impl FnMut(u64, Branched, Option<Recurrence>) -> ControlFlow<B>,
     ) -> Result<Option<B>, Error> {
         let work = |runner: &mut Self, seed, tell: &dyn Fn(_)| {
             let branched = or_why_hopeless(runner.grow(trace, trunk, seed))?;
-            tell((seed, branched.unwrap_or_else(Branched::Unfinished)));
+            let (branched, stem) = (branched.unwrap_or_else(Branched::Unfinished), &trunk.stem);
+            let own = match branched {
+                Branched::Passed => trunk.same_by().map(|_| Recurrence::Avoided),
+                _ => runner.recurrence_in(stem, stem.branch(trunk.after, seed))?,
+            };
+            tell((seed, branched, own));
             Ok(())
         };
         let helpers = &mut self.quiet_helpers(Priority::Tasks);
-        self.execute_on(helpers, seeds, Order::Jobs, work, |(seed, branched)| take(seed, branched))
+        self.execute_on(helpers, seeds, Order::Jobs, work, |(seed, branched, own)| take(seed, branched, own))
     }
 
     fn grow(
@@ -166,7 +190,6 @@ impl Runner {
         if ending.conclusion.failure().is_none() {
             return Ok(Branched::Passed);
         }
-        let is_same = stem.has_failure(&ending);
         if !ending.has_reached(&attempt.until) {
             // It had only the kinds of failure that the file went on past. An artifact ends at its failure.
             attempt.until = Until::FirstFailure;
@@ -175,9 +198,11 @@ impl Runner {
         Ok(match self.confirm(&attempt, &ending, None)? {
             Confirmed::Failure(artifact) => {
                 let is_follower = artifact.original.until != Until::FirstFailure;
-                let artifact =
+                let mut artifact =
                     Artifact { is_counted: true, is_follower, is_out_of_budget: false, ..*artifact };
-                Branched::Failed { trace: trace.with_evidence(Evidence::failed(artifact)).into(), is_same }
+                let recorded = ending.schedule.as_ref().expect("a failed attempt reports its schedule");
+                artifact.store_original_as(StoredSchedule::of_branch(recorded, stem.origin(*after, seed)));
+                Branched::Failed(trace.with_evidence(Evidence::failed(artifact)).into())
             }
             Confirmed::Diverged(both) => {
                 Branched::Diverged(trace.with_evidence(Evidence::Diverged(both)).into())

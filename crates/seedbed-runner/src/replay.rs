@@ -1,15 +1,15 @@
 //! Executing a stored trace again, exactly: to show it, or to regenerate its log.
 //!
 //! This refuses any build but the trace's own. A schedule that is stored as its digest is first regenerated from the
-//! run's strategy, and then replayed like any other.
+//! run's strategy or its branch, and then replayed like any other.
 
 mod diff;
 mod printing;
 
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{
-    Attempt, Choices, Divergence, Ending, Evidence, LogSummary, Participant, Reproduction, Schedule,
-    StoredSchedule, Trace, Until, VirtualTime, Which,
+    Attempt, Branch, Choices, Divergence, Ending, Evidence, LogSummary, Origin, Participant, Reproduction,
+    Run, Schedule, StoredSchedule, Trace, Until, VirtualTime, Which,
 };
 
 pub use self::diff::StoredLog;
@@ -48,8 +48,9 @@ impl Runner {
             return Ok(replay);
         };
         self.adopt(trace)?;
+        let choices = self.choices_for(&trace.run, &of.schedule)?;
         let attempt = |choices| of.attempt(&trace.run, choices);
-        let mut regenerated = self.replay_attempt(&attempt(Choices::Strategy), &of.log)?;
+        let mut regenerated = self.replay_attempt(&attempt(choices), &of.log)?;
         if regenerated.divergence.is_some() {
             return Ok(regenerated);
         }
@@ -94,7 +95,27 @@ impl Runner {
             return Ok(whole.clone());
         }
         self.adopt(trace)?;
-        expect_schedule(of, &mut self.attempt(&of.attempt(&trace.run, Choices::Strategy), drop)?)
+        let choices = self.choices_for(&trace.run, &of.schedule)?;
+        expect_schedule(of, &mut self.attempt(&of.attempt(&trace.run, choices), drop)?)
+    }
+
+    /// The choices with which an attempt of `run` takes the decisions of a stored schedule.
+    pub(crate) fn choices_for(&mut self, run: &Run, stored: &StoredSchedule) -> Result<Choices, Error> {
+        let Origin { stem, until, edit, after, seed } = match stored {
+            StoredSchedule::Whole(schedule) => return Ok(Choices::Recorded(schedule.clone())),
+            StoredSchedule::Digested { .. } | StoredSchedule::Seeded { .. } => return Ok(Choices::Strategy),
+            StoredSchedule::Branched { origin, .. } => &**origin,
+        };
+        let schedule = match self.choices_for(run, stem)? {
+            Choices::Recorded(schedule) => schedule,
+            choices => {
+                // A pass reports its schedule only if it is asked for its log.
+                let log = Some(Filter { indices: 0..0, ..Filter::default() });
+                let attempt = Attempt { log, until: until.clone(), ..Attempt::new(run.clone(), choices) };
+                self.attempt(&attempt, drop)?.schedule.ok_or(Error::ScheduleMismatch)?
+            }
+        };
+        Ok(Choices::Branched(Branch { schedule: edit.applied_to(schedule), after: *after, seed: *seed }))
     }
 
     /// Regenerates a trace's event log, and passes the entries that `filter` admits to `on_entry`.
@@ -126,7 +147,7 @@ impl Runner {
         };
         // Regenerating the schedule regenerates its log too.
         self.adopt(trace)?;
-        let attempt = of.attempt(&trace.run, Choices::Strategy);
+        let attempt = of.attempt(&trace.run, self.choices_for(&trace.run, &of.schedule)?);
         let mut ending = self.attempt_logged(narrowed(filter, &of.log), attempt, on_entry)?;
         ending.schedule = Some(expect_schedule(of, &mut ending)?);
         Ok(ending)

@@ -3,8 +3,7 @@
 use std::time::Instant;
 
 use seedbed_format::{
-    Artifact, Attempt, Choices, Crowd, Ending, Evidence, Reproduction, StoredSchedule, Trace, Until,
-    WantedWitness,
+    Artifact, Attempt, Crowd, Ending, Evidence, Reproduction, StoredSchedule, Trace, Until, WantedWitness,
 };
 
 use crate::candidates::Candidates;
@@ -99,7 +98,7 @@ impl Runner {
         is_large: bool,
     ) -> Result<Ending, Error> {
         let Start { of, until, witness } = start;
-        let choices = of.schedule.whole().cloned().map_or(Choices::Strategy, Choices::Recorded);
+        let choices = self.choices_for(&trace.run, &of.schedule)?;
         let replay =
             Attempt { until: until.clone(), witness: witness.clone(), ..of.attempt(&trace.run, choices) };
         let survey = is_large.then(|| of.participants.iter().map(|node| node.id).collect());

@@ -1,8 +1,7 @@
 //! A failure as its run first saw it. Replaying and shrinking can take minutes, and a command may not live that long.
 
 use seedbed_format::{
-    Artifact, Choices, Conclusion, Ending, Evidence, Reproduction, Run, StoredSchedule, Strategy, Trace,
-    Until,
+    Artifact, Conclusion, Ending, Evidence, Reproduction, Run, StoredSchedule, Strategy, Trace, Until,
 };
 
 use crate::confirm::Confirmed;
@@ -52,16 +51,19 @@ impl Runner {
             StoredSchedule::Seeded { .. } => self.confirm_counted(&trace.run, original)?,
             _ => {
                 // The seed does not lead to the failure of a search or a branch.
-                let choices = original.schedule.whole().cloned();
-                let attempt =
-                    original.attempt(&trace.run, choices.map_or(Choices::Strategy, Choices::Recorded));
+                let attempt = original.attempt(&trace.run, self.choices_for(&trace.run, &original.schedule)?);
                 let failed = self.attempt(&attempt, drop)?;
                 expect_log(original.log.hash, failed.log_hash)?;
                 self.confirm(&attempt, &failed, Some(&mut Separation::default()))?
             }
         };
         match confirmed {
-            Confirmed::Failure(shrunk) => *trace.artifact_mut().expect("it has a failure") = *shrunk,
+            Confirmed::Failure(mut shrunk) => {
+                if let StoredSchedule::Branched { .. } = original.schedule {
+                    shrunk.store_original_as(original.schedule.clone());
+                }
+                *trace.artifact_mut().expect("it has a failure") = *shrunk;
+            }
             Confirmed::Diverged(both) => expect_log(both.first.log.hash, both.second.log.hash)?,
         }
         Ok(())

@@ -2,12 +2,27 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use seedbed_machine::fault_points::FaultPoints;
 use seedbed_node::FaultPoint;
 use seedbed_node::code_points::ALL;
 
 /// Every fault point of the build, in an order that does not depend on how it was linked.
 pub(crate) fn fault_points() -> Vec<FaultPoint> {
     BTreeSet::from_iter(ALL.iter().filter_map(|point| point.fault)).into_iter().collect()
+}
+
+/// Why a scenario could not switch this point on.
+pub(crate) fn refusal_of(point: FaultPoint) -> String {
+    if fault_points().contains(&point) {
+        return format!(
+            "the fault point `{point}` cannot be on, since a node has at most {} on at once",
+            FaultPoints::MAX
+        );
+    }
+    let names =
+        BTreeSet::from_iter(ALL.iter().filter(|it| it.fault.is_some()).map(|it| format!("`{}`", it.name)));
+    let known = if names.is_empty() { "none".into() } else { Vec::from_iter(names).join(", ") };
+    format!("the build has no fault point `{point}`. It has {known}")
 }
 
 /// How often each has been passed, by its index and by whether it was on.

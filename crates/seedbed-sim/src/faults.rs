@@ -6,6 +6,7 @@ mod set;
 pub use dial::{Dial, FaultShape};
 pub use set::Faults;
 
+use seedbed_format::bottleneck::Bottleneck;
 use seedbed_format::schedule::{
     Action, Arrival, DiskFault, Fate, Forgery, Impairment, Slowness, StreamFault,
 };
@@ -88,9 +89,6 @@ pub(crate) const LONGEST_FAULT_MAX: Duration = secs(10 * 365 * 24 * 3600);
 /// Below this, Linux takes IPv6 off an interface.
 pub(crate) const INTERFACE_MTU_MIN: u16 = 1280;
 
-/// A strategy's queue leaves time for one more packet of this size.
-const FULL_PACKET: u32 = 1500;
-
 /// The limits on a strategy. The world applies them, so no strategy can overstep.
 pub(crate) struct Allowance {
     pub faults: Faults,
@@ -129,7 +127,9 @@ impl Allowance {
             Action::Impair { impairment, duration, .. } => {
                 *duration = duration.map(|duration| duration.min(self.longest));
                 if let Impairment::Uplink(link) | Impairment::Downlink(link) = impairment {
-                    link.queue = link.queue.min(link.bytes_in(self.longest).saturating_sub(FULL_PACKET));
+                    // It leaves time for the packet that finds it full.
+                    link.queue =
+                        link.queue.min(link.bytes_in(self.longest).saturating_sub(Bottleneck::PACKET_MAX));
                 }
                 if let Impairment::SlowProcessor(Slowness { per_input, per_block }) = impairment {
                     *per_input = (self.longest / 2).min(*per_input);

@@ -20,6 +20,8 @@ pub(crate) struct Flight {
     pub receiver: Option<NodeId>,
     /// When it has left its sender, which is later than its send if that has a narrow uplink.
     pub leaves: VirtualTime,
+    /// The MTU of its sender's interface when it left, unless that was the usual one.
+    pub sender_mtu: Option<u16>,
     /// Whether it has joined the queue of its receiver's downlink.
     pub is_in_downlink: bool,
     /// While it is held, the time before which it may not arrive.
@@ -118,6 +120,7 @@ impl Flights {
             payload: Vec::new(),
             receiver,
             leaves: datagram.sent,
+            sender_mtu: None,
             is_in_downlink: false,
             earliest: datagram.sent,
             ready: datagram.sent,
@@ -148,6 +151,11 @@ impl Flights {
         };
         payload.clone_into(&mut self[slot].payload);
         slot
+    }
+
+    /// Has a new flight leave its sender as another did.
+    pub fn leave_like(&mut self, new: u32, original: u32) {
+        (self[new].leaves, self[new].sender_mtu) = (self[original].leaves, self[original].sender_mtu);
     }
 
     /// Ends a flight. It can be read until the second [`recycle`](Self::recycle) from now.

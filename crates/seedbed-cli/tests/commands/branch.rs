@@ -1,12 +1,14 @@
 //! `seedbed branch`, and the odds on a failure's page.
 
 use std::fs;
+use std::net::SocketAddr;
 
-use seedbed::{Outcome, Sim};
+use seedbed::prelude::*;
+use seedbed::{Happening, Monitor, Review, Seen};
 use serde_json::Value;
 
 use crate::fixture::{Project, Said};
-use crate::planted::{Asker, Flaw, ask};
+use crate::planted::{Answer, Asker, Flaw, Question, ask};
 
 /// A failure whose one decision is a copy of a datagram, and the events of its shrunk log.
 fn caught() -> (Project, String, Vec<Value>) {
@@ -95,6 +97,120 @@ fn a_pass_can_be_made_to_fail_by_a_loss_or_a_delay_and_be_mended_again() {
     branch(&project, &file, "").exits(2).says("choose an event with --at");
 }
 
+/// Fails at each node that reports anything.
+struct Silence;
+
+impl Monitor<u32> for Silence {
+    fn observe(&mut self, seen: &Seen<'_, u32>, review: &mut Review<'_>) {
+        if matches!(seen.what, Happening::Event(_)) {
+            review.fail("silent", "it reported", "a report", &[seen.node]);
+        }
+    }
+}
+
+/// Ada fails when she has her answer. Half a second on, cy fails alike, or else the scenario does.
+#[seedbed::scenario(faults = [delay], params(ends = false))]
+fn rivals(sim: &mut Sim<Asker>) -> Outcome {
+    let ends: bool = sim.param("ends")?;
+    sim.monitor(Silence);
+    let [ada, bob, cy] = ["ada", "bob", "cy"].map(|name| sim.start(name, Flaw::None));
+    sim.command(ada, sim.view().address(bob));
+    sim.run_for(millis(500))?;
+    sim.check("it goes on", !ends)?;
+    sim.command(cy, sim.view().address(bob));
+    sim.run_for(secs(10))
+}
+
+#[test]
+fn a_failure_that_comes_first_avoids_nothing() {
+    let project = Project::new();
+    let delayed = |ends| {
+        let run = project.run(&format!("rivals --strategy plain --seed 0 --set ends={ends}")).exits(100);
+        let file = run.last("verdict")["artifact"].to_string();
+        let question = first(&project.sh(&format!("seedbed log {file} --json")).all("event"), "send");
+        branch(&project, &file, &format!("--at {question} --delay 1s --seeds 3")).exits(100)
+    };
+    let counts = |said: Said| ["avoided", "same", "unanswered"].map(|name| said.last("branch")[name].clone());
+    assert_eq!(counts(delayed(false)), [false.into(), 3.into(), Value::from(0)]);
+    let ended = delayed(true).says("is not known: `it goes on` failed first").says("3 more had no answer");
+    assert_eq!(counts(ended), [Value::Null, 0.into(), 3.into()]);
+}
+
+/// Reports each question that it asks, and each answer.
+struct Chatty;
+
+impl Node for Chatty {
+    type Config = ();
+    type Command = SocketAddr;
+    type Event = u32;
+
+    fn boot((): &(), _: &mut Context<u32>) -> Self {
+        Self
+    }
+
+    fn on_command(&mut self, cx: &mut Context<u32>, peer: SocketAddr) {
+        cx.emit(&0);
+        cx.send(peer, b"?", Question);
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<u32>, from: SocketAddr, payload: &[u8]) {
+        if payload == b"?" { cx.send(from, b"!", Answer) } else { cx.emit(&1) }
+    }
+}
+
+/// Ada fails one check twice, for one cause and in different circumstances.
+#[seedbed::scenario(faults = [drop, delay])]
+fn twice_alike(sim: &mut Sim<Chatty>) -> Outcome {
+    sim.monitor(Silence);
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.run_for(secs(1))?;
+    sim.command(ada, sim.view().address(bob));
+    sim.run_for(secs(10))
+}
+
+#[test]
+fn a_later_failure_is_not_taken_for_the_one_before_it() {
+    let project = Project::new();
+    let verdicts = project.run("twice_alike --strategy dense --seeds 0..4").exits(100).all("verdict");
+    let file = verdicts.iter().find_map(|it| it["failures"].get(1)).unwrap()["artifact"].to_string();
+    let question = first(&project.sh(&format!("seedbed log {file} --json")).all("event"), "send");
+    let dropped = branch(&project, &file, &format!("--at {question} --drop --seeds 2"));
+    let dropped = dropped.says("is avoided, or put off past ").last("branch");
+    assert!(dropped["avoided"] == true && dropped["same"] == 0, "{dropped}");
+
+    let odds = branch(&project, &file, "--seeds 30 --jobs 2").exits(0).last("odds");
+    let points = odds["points"].as_array().unwrap();
+    assert!(points[0]["same"] != 30 && points.last().unwrap()["same"] == 30, "{odds}");
+    for point in [&points[0], points.last().unwrap()] {
+        let line =
+            branch(&project, &file, &format!("--at {} --seeds 30 --jobs 2", point["at"])).last("branch");
+        assert_eq!([&line["same"], &line["unanswered"]], [&point["same"], &point["unanswered"]]);
+    }
+}
+
+#[test]
+fn the_branch_of_a_long_run_has_a_small_file() {
+    let project = Project::new();
+    let is_small = |file: &Value| {
+        fs::metadata(project.path(file.as_str().unwrap())).is_ok_and(|file| file.len() < 16 << 10)
+    };
+    let run = project.run("long --seed 7 --set restarts=3000").exits(100);
+    let mut file = run.last("verdict")["artifact"].clone();
+    // The second is a branch of a branch.
+    for more in ["--at 1 --drop", "--at 100"] {
+        let branched = branch(&project, &file.to_string(), &format!("{more} --seeds 1")).last("branched");
+        file = branched["artifact"].clone();
+        assert!(is_small(&file));
+        let replay = project.sh(&format!("seedbed replay {file} --json")).exits(100).last("replay");
+        assert!(replay["reproduced"] == true && replay["log_hash"] == branched["log_hash"]);
+    }
+    let log = project.sh(&format!("seedbed log {file} --last 1 --json")).exits(0).last("log");
+    project.sh(&format!("seedbed shrink {file} --for 1s")).exits(0);
+    assert!(is_small(&file));
+    assert_eq!(project.sh(&format!("seedbed log {file} --last 1 --json")).exits(0).last("log"), log);
+    project.sh(&format!("seedbed replay {file} --shrunk")).exits(100).says("Shrunk from");
+}
+
 #[seedbed::scenario(params(any = true))]
 fn restarted(sim: &mut Sim<Asker>) -> Outcome {
     if sim.param("any")? {
@@ -118,6 +234,23 @@ fn a_declared_step_can_be_dropped_only_if_any_workload_will_do() {
     assert_eq!(branch(&project, &free, "--at 0 --seeds 2").exits(100).last("branch")["same"], 2);
     branch(&project, &free, "--at 1 --seeds 2 --drop").exits(0);
     branch(&project, &relied_on, "--at 1 --seeds 2 --drop").exits(2).says("its checks may rely on it");
+}
+
+#[seedbed::scenario(faults = [wipe])]
+fn wiped(sim: &mut Sim<Asker>) -> Outcome {
+    sim.start("cy", Flaw::None);
+    sim.run_for(secs(120))
+}
+
+#[test]
+fn a_step_can_be_dropped_at_any_of_its_entries() {
+    let project = Project::new();
+    let run = project.run("wiped --strategy dense --seed 0 --traces").exits(0);
+    let file = run.last("verdict")["artifact"].to_string();
+    let wipe = first(&project.sh(&format!("seedbed log {file} --json")).all("event"), "wipe");
+    for (at, entry) in [(wipe - 1, "crashed"), (wipe, "lost its disk")] {
+        branch(&project, &file, &format!("--at {at} --seeds 2 --drop")).exits(0).says(entry);
+    }
 }
 
 #[seedbed::scenario(faults = [duplicate])]

@@ -46,5 +46,6 @@ mod sweep;
 mod ticking;
 mod trials;
 mod twin_doubts;
+mod twin_draws;
 mod twins;
 mod workflow;

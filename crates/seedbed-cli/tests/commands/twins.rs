@@ -19,7 +19,7 @@ static EDITS: [u8; 24] = *b"the edits of the twins:\0";
 /// It draws other random numbers, and reports and sends in another order.
 const REFACTORED: u8 = 1;
 /// From its ninth second on, it sends an unanswered ping twice more, and not once.
-const INSISTS: u8 = 2;
+pub const INSISTS: u8 = 2;
 /// It reports a pong that nothing waits for.
 const TRUSTS_STRAYS: u8 = 4;
 /// It greets before every ping.

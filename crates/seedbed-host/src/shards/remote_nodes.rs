@@ -327,6 +327,7 @@ impl Nodes for RemoteNodes {
         match (self.summary_of(node), question) {
             (None, question) => self.local.ask(node, question),
             (Some(summary), Question::LiveBytes) => Answer::Count(summary.live_bytes),
+            (Some(summary), Question::Handles) => Answer::Handles(summary.handles),
             (Some(summary), Question::MayBeDeadlocked) => Answer::Whether(summary.may_be_deadlocked),
             (Some(_), question) => self.exchange.borrow_mut().call(node, &Call::Ask(question)),
         }

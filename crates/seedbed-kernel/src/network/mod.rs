@@ -8,4 +8,4 @@ pub(crate) mod requests;
 mod routes;
 
 pub(crate) use ip::Ip;
-pub(crate) use routes::{Device, Network, Route, USUAL_MTU};
+pub(crate) use routes::{Device, Network, Route};

@@ -5,8 +5,6 @@ use syscalls::Errno;
 use super::ip::{Ip, Subnet};
 use crate::setup::Setup;
 
-pub(crate) const USUAL_MTU: u16 = 1500;
-
 /// One of the machine's two interfaces.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Device {
@@ -65,7 +63,7 @@ impl Network {
             own,
             is_mapped: setup.address.is_ipv6() && own.is_v4(),
             hardware_address: [2, 0, a, b, c, d],
-            ethernet_mtu: USUAL_MTU,
+            ethernet_mtu: seedbed_machine::wire::USUAL_MTU,
         }
     }
 

@@ -7,14 +7,16 @@ use seedbed_machine::place::Ipv6Addresses;
 use super::netlink;
 use crate::descriptors::Object;
 use crate::kernel::Kernel;
-use crate::network::{Network, USUAL_MTU, requests};
+use crate::network::{Network, requests};
 use crate::setup::Setup;
+use seedbed_machine::wire::USUAL_MTU;
 
 impl Kernel {
     /// Gives the machine these addresses, if it has others. Its sockets keep those that they are bound to.
     pub fn roam(&mut self, address: SocketAddr, prefix: u8, ipv6: Option<Ipv6Addresses>) {
         if address != self.setup.address {
             self.setup = Setup { address, prefix, ipv6, ..self.setup };
+            self.has_roamed = true;
             let mut network = Network::new(&self.setup);
             network.ethernet_mtu = self.network.ethernet_mtu;
             self.change_network(network);

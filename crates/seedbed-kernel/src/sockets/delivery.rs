@@ -142,7 +142,9 @@ impl Kernel {
     /// Takes a datagram from the network, or says why no socket has.
     pub(crate) fn arrive(&mut self, from: &SocketAddr, to: &SocketAddr, payload: &[u8]) -> Result<(), Loss> {
         let mut datagram = Datagram::new(from.into(), to.into(), payload.into());
-        if !self.network.is_local(datagram.to.ip) {
+        // One for a former address had arrived before that went, and has waited through a pause.
+        let is_former = || self.has_roamed && !self.network.is_group(datagram.to.ip);
+        if !self.network.is_local(datagram.to.ip) && !is_former() {
             return self.arrive_for_group(&datagram);
         }
         if from.port() == FORWARDER.port {

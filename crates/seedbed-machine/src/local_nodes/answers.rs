@@ -6,7 +6,7 @@ use super::{LocalNode, LocalNodes};
 use crate::boot::BootHost;
 use crate::disk::{DiskUpdate, Tree, is_in_memory};
 use crate::effects::Effects;
-use crate::messages::{Answer, CodeId, Hint, Inquiry, Order, Question, Summary};
+use crate::messages::{Answer, CodeId, Handles, Hint, Inquiry, Order, Question, Summary};
 use crate::nodes::Nodes;
 use crate::prefetch::{Depth, prefetch};
 use crate::process::{Code, Program};
@@ -105,6 +105,7 @@ impl Nodes for LocalNodes {
             Question::WouldDieOf(signal) => Answer::Whether(boot.is_none_or(|it| it.would_die_of(signal))),
             Question::CalendarLead => Answer::Time(machine.calendar_lead),
             Question::LiveBytes => Answer::Count(boot.map_or(0, |it| it.live_bytes())),
+            Question::Handles => Answer::Handles(boot.map_or(Handles::NONE, |it| it.handles())),
             Question::IsDiskFull(now) => Answer::Whether(disk.is_full(now)),
             Question::UnsettledAlong(path) => Answer::Inodes(disk.unsettled_along(path)),
             Question::ReadFile { path, operations } => {
@@ -130,7 +131,7 @@ impl Nodes for LocalNodes {
         let Some(boot) = &machine.hosted else { return Summary::DOWN };
         let may_be_deadlocked = boot.may_be_deadlocked();
         let idles = !machine.has_ended && !may_be_deadlocked && !machine.has_been_busy();
-        Summary { live_bytes: boot.live_bytes(), may_be_deadlocked, idles }
+        Summary { live_bytes: boot.live_bytes(), handles: boot.handles(), may_be_deadlocked, idles }
     }
 
     fn inquire(&mut self, node: NodeId, inquiry: Inquiry<'_>, host: &mut dyn BootHost) -> Answer {

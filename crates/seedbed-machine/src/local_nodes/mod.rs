@@ -30,6 +30,8 @@ struct LocalNode {
     model_turn: Option<Box<Turn<'static>>>,
     latest_turn: VirtualTime,
     calendar_lead: Duration,
+    /// For how long its machine had slept when this boot began. A plain node takes its time from the calendar then.
+    slept_before: Duration,
     /// Present if it has halted in its latest turn.
     halted: Option<Progress>,
     /// Those of its next turn.
@@ -89,16 +91,24 @@ impl LocalNodes {
             model_turn,
             latest_turn,
             calendar_lead,
+            slept_before,
             halted,
             stalls: _,
         } = &mut self.nodes[node.index()];
         let program = program.as_ref().expect("a node that is left out never boots");
         let effects = &mut self.effects;
         *latest_turn = now;
+        if let Input::Boot = input {
+            *slept_before = conditions.slept;
+        }
 
         let mut port = TurnPort {
             now,
-            lag: if program.has_main_thread { Duration::ZERO } else { conditions.slept },
+            lag: if program.has_main_thread {
+                Duration::ZERO
+            } else {
+                conditions.slept.saturating_sub(*slept_before)
+            },
             conditions,
             boot,
             event,

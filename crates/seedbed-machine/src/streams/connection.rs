@@ -255,6 +255,7 @@ impl Connection {
             (self.hints, self.settings.hops[usize::from(self.ends.remote.is_ipv6())]);
         if segment.kind != SegmentKind::Syn {
             segment.acknowledged = Some(self.received);
+            segment.early_bytes = self.early.values().map(|bytes| bytes.len() as u32).sum();
             self.offered = self.offered.max(self.received + segment.window as u64);
         }
         out.segments.push_back(segment);
@@ -272,7 +273,31 @@ impl Connection {
             return self.acceptable();
         }
         self.slow_start.advance(now, self.timeout());
-        self.acceptable().min(self.slow_start.limit().saturating_sub(self.sent) as usize)
+        if self.has_overflow() {
+            return 0;
+        }
+        self.acceptable().min(self.slow_start.room(self.sent) as usize)
+    }
+
+    /// Whether a full queue has lost segments, which go before any new bytes.
+    pub fn has_overflow(&self) -> bool {
+        self.lost.iter().any(|segment| segment.has_met_full_queue)
+    }
+
+    /// Sends those again as the window has room, once an acknowledgement has shown that the queue moves (RFC 6675).
+    fn repeat_overflow(&mut self, out: &mut Output) {
+        self.slow_start.advance(out.now, self.timeout());
+        self.lost.sort_by_key(|segment| segment.sequence);
+        let overflow = self.lost.iter().filter(|it| it.has_met_full_queue).map(|it| it.payload.len() as u64);
+        let mut left = self.sent.saturating_sub(overflow.sum());
+        while self.slow_start.may_repeat(left)
+            && let Some(first) = self.lost.iter().position(|segment| segment.has_met_full_queue)
+        {
+            let segment = self.lost.remove(first);
+            left += segment.payload.len() as u64;
+            self.slow_start.note_send(left, out.now);
+            self.emit(segment, out);
+        }
     }
 
     /// The same, as far as the peer is concerned.
@@ -308,6 +333,9 @@ impl Connection {
     pub fn transmit(&mut self, out: &mut Output) {
         if self.phase != Phase::Open {
             return;
+        }
+        if self.has_overflow() {
+            self.repeat_overflow(out);
         }
         while let length @ 1.. = self.sendable(out.now).min(self.unsent.len() - self.withheld) {
             let payload = self.unsent.make_contiguous()[..length].to_vec();

@@ -146,13 +146,16 @@ impl Connection {
             self.send_limit = limit;
         }
         if acknowledged <= self.acknowledged {
+            if segment.is_selective {
+                self.slow_start.note_early_arrival(acknowledged, segment.early_bytes, out.now + out.way_back);
+            }
             return;
         }
         let was_writable = self.status().is_writable;
         self.acknowledged = acknowledged;
         self.note_progress(out.now);
         if !self.ends.is_internal {
-            self.slow_start.note_acknowledgement(acknowledged, out.now + out.way_back);
+            self.slow_start.note_acknowledgement(acknowledged, segment.early_bytes, out.now + out.way_back);
         }
         if self.has_finished() {
             self.wake(Wake::All, out);

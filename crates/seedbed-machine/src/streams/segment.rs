@@ -83,7 +83,9 @@ pub struct Segment {
     pub member: Option<seedbed_format::NodeId>,
     /// For a receipt, whether the segment came too early to be acknowledged, and has been kept all the same.
     pub is_selective: bool,
-    /// For one that is handed back, whether a full queue has lost it.
+    /// How many bytes its sender has kept, which came too early to be acknowledged.
+    pub early_bytes: u32,
+    /// For one that is handed back or sent again, whether a full queue has lost it.
     pub has_met_full_queue: bool,
     /// The connections that it probably concerns, at its sender and at its receiver. They only make those quicker to find.
     pub hints: [Option<ConnectionId>; 2],
@@ -106,10 +108,17 @@ impl Segment {
             is_forced: false,
             member: None,
             is_selective: false,
+            early_bytes: 0,
             has_met_full_queue: false,
             hints: [None; 2],
             repeats: None,
         }
+    }
+
+    /// Leaves it so many bytes, and returns a segment with the rest, if there is any.
+    pub fn split_off(&mut self, length: usize) -> Option<Self> {
+        let payload = (self.payload.len() > length).then(|| self.payload.split_off(length))?;
+        Some(Self { payload, sequence: self.sequence + length as u64, ..self.clone() })
     }
 
     /// The number after its last. The start and the end of a stream take one each.

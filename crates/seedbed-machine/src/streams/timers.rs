@@ -56,7 +56,8 @@ impl Connection {
             _ => false,
         };
         if is_needed {
-            if std::mem::take(&mut segment.has_met_full_queue) && segment.kind == SegmentKind::Data {
+            segment.has_met_full_queue &= segment.kind == SegmentKind::Data;
+            if segment.has_met_full_queue {
                 self.slow_start.back_off(segment.sequence, self.sent);
             }
             let retries = self.retries.get_or_insert(Retries { since: sent, count: 0, latest: now });
@@ -75,7 +76,14 @@ impl Connection {
 
     pub(super) fn resend(&mut self, out: &mut Output) {
         self.lost.sort_by_key(|segment| segment.sequence);
-        std::mem::take(&mut self.lost).into_iter().for_each(|segment| self.emit(segment, out));
+        // A queue that has overflowed gets only one, whose acknowledgement will bring the rest.
+        let mut is_tried = false;
+        for segment in std::mem::take(&mut self.lost) {
+            match segment.has_met_full_queue && std::mem::replace(&mut is_tried, true) {
+                true => self.lost.push(segment),
+                false => self.emit(segment, out),
+            }
+        }
     }
 
     /// Takes its socket's new options.
@@ -180,8 +188,8 @@ impl Connection {
 
     /// When its slow start lets it go on, if bytes are waiting for that.
     fn next_sending(&self) -> Option<VirtualTime> {
-        let is_waiting =
-            self.phase == Phase::Open && !self.unsent.is_empty() && self.sent >= self.slow_start.limit();
+        let is_waiting = self.phase == Phase::Open
+            && (!self.unsent.is_empty() && self.slow_start.room(self.sent) == 0 || self.has_overflow());
         self.slow_start.next_rise().filter(|_| is_waiting)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seedbed_format::{AcceptedChange, Difference, GroupId, Twins};
+use seedbed_format::{AcceptedChange, Difference, GroupId, Redrawn, Twins};
 
 use super::count::RUNS_MIN;
 
@@ -10,9 +10,6 @@ use super::count::RUNS_MIN;
 const FAMILY_DIVISOR: u64 = 10;
 /// Of all outputs, one in so many must be compared.
 const OUTPUTS_DIVISOR: u64 = 100;
-/// A detail is drawn at random if the old build varies it in one of so many runs in which that could be seen. If the two
-/// builds only draw differently, that is at least one in two: a third execution cannot agree with both.
-const DRAWN_DIVISOR: u64 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Reach {
@@ -23,9 +20,8 @@ pub(super) struct Reach {
     hidden: u64,
     /// For each family of outputs, the runs that had it, and those of them in which it was compared.
     families: BTreeMap<String, [u64; 2]>,
-    /// For each subject that differed, the runs in which the old build got there under other draws, and those in which it
-    /// then varied.
-    subjects: BTreeMap<String, [u64; 2]>,
+    /// For each subject that differed, what other draws made of it in the old build.
+    subjects: BTreeMap<String, Redrawn>,
     /// The accepted ids that its runs had.
     pub accepted: BTreeSet<GroupId>,
 }
@@ -46,10 +42,8 @@ impl Reach {
         }
         let subjects = BTreeSet::from_iter(differences.iter().flat_map(|it| it.subjects()));
         for &subject in &subjects {
-            let [runs, drawn] = self.subjects.entry(subject.into()).or_default();
-            if let Some(&is_drawn) = twins.drawn.get(subject) {
-                (*runs, *drawn) = (*runs + 1, *drawn + u64::from(is_drawn));
-            }
+            let redrawn = twins.drawn.get(subject).copied().unwrap_or_default();
+            self.subjects.entry(subject.into()).or_default().add(redrawn);
         }
         if !accepted.is_empty() {
             let ids = differences.iter().map(|it| it.id());
@@ -65,9 +59,7 @@ impl Reach {
 
     /// Each subject in which a run differed, and whether the old build draws it at random.
     pub fn subjects(&self) -> impl Iterator<Item = (&str, bool)> {
-        self.subjects
-            .iter()
-            .map(|(subject, &[runs, drawn])| (&**subject, drawn * DRAWN_DIVISOR >= runs.max(1)))
+        self.subjects.iter().map(|(subject, redrawn)| (&**subject, redrawn.is_drawn()))
     }
 
     /// What could not be compared, unless that is little. `entry` is the id of one that could accept it.

@@ -242,14 +242,20 @@ fn an_accepted_subject_hides_no_change_of_it() {
 #[test]
 fn a_number_may_go_both_ways_only_if_the_old_build_was_seen_to_draw_it() {
     let kind = "event Asked: the number";
-    let of = |seen: fn(u64) -> Option<bool>| {
-        is_green(&night(300, &[], |number| Twins {
-            drawn: seen(number).map(|is_drawn| (kind.into(), is_drawn)).into_iter().collect(),
-            ..twins([difference("a timer", kind, number & 1 == 0)])
+    let of = |seen: fn(u64) -> [u64; 3]| {
+        is_green(&night(300, &[], |number| {
+            let [varied, slow, steady] = seen(number);
+            Twins {
+                drawn: [(kind.into(), seedbed_format::Redrawn { varied, slow, steady })].into(),
+                ..twins([difference("a timer", kind, number & 1 == 0)])
+            }
         }))
     };
-    assert!(of(|number| Some(number % 2 == 0)) && of(|number| (number % 5 == 0).then_some(true)));
-    assert!(!of(|number| Some(number % 5 == 0)) && !of(|_| None));
+    assert!(of(|number| [(number % 5 == 0).into(), 0, 0]));
+    assert!(of(|number| [1, (number % 16 == 0).into(), (number == 7).into()]));
+    assert!(!of(|number| [1, 0, (number == 7).into()]));
+    assert!(!of(|number| [1, (number % 16 == 0).into(), (number % 5 == 0).into()]));
+    assert!(!of(|_| [0; 3]));
 }
 
 #[test]

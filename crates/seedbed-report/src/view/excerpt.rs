@@ -6,7 +6,6 @@ use seedbed_format::log::{Entry, What};
 use seedbed_format::schedule::MachineChange;
 use seedbed_format::{Artifact, LogSummary, NodeId, VirtualTime};
 use std::collections::VecDeque;
-use std::mem::discriminant;
 use std::ops::Range;
 
 /// The most events that a page holds of one log: a few megabytes, which open at once.
@@ -75,13 +74,15 @@ impl Excerpt {
     /// Notes what an entry that comes before the page's first has begun or ended.
     fn pass_over(&mut self, entry: Entry) {
         let impairment = |entry: &Entry| match entry.what {
-            What::Machine(MachineChange::Impaired(it)) => Some(discriminant(&it)),
+            What::Machine(MachineChange::Impaired(it)) => Some(it),
             _ => None,
         };
         match entry.what {
-            What::Machine(MachineChange::Impaired(it) | MachineChange::Restored(it)) => self
-                .standing
-                .retain(|fault| fault.node != entry.node || impairment(fault) != Some(discriminant(&it))),
+            What::Machine(MachineChange::Impaired(it) | MachineChange::Restored(it)) => {
+                self.standing.retain(|fault| {
+                    fault.node != entry.node || !impairment(fault).is_some_and(|old| old.is_like(it))
+                })
+            }
             What::Heal | What::EndOfStall(_) => self.standing.retain(|fault| fault.id != entry.id),
             What::Resume => self.standing.retain(|fault| {
                 fault.node != entry.node || !matches!(fault.what, What::Pause | What::Busy(_, None))

@@ -22,6 +22,7 @@ fn a_released_record_is_read_whole() {
         include_str!("samples/report-3.json"),
         include_str!("samples/report-4.json"),
         include_str!("samples/report-5.json"),
+        include_str!("samples/report-6.json"),
     ] {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("report.json"), text).unwrap();

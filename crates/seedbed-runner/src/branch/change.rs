@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::schedule::{Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::{Attempt, EventId, Schedule, VirtualTime};
+use seedbed_format::{Attempt, Edit, EventId, Recurrence, Schedule, Until, VirtualTime};
 
 use super::{Stem, Trunk};
 use crate::confirm::replay_of;
@@ -38,8 +38,12 @@ impl Runner {
         let Entry { index, time, id, ref what, .. } = trunk.event;
         let refuse = |why: &str| Error::Input(format!("event {index} cannot be changed so: {why}"));
         let Some(&datagram) = what.datagram() else {
-            let step =
-                trunk.stem.schedule.decisions.iter().position(|decision| begins(decision, &trunk.event));
+            let step = trunk
+                .stem
+                .schedule
+                .decisions
+                .iter()
+                .position(|decision| is_logged_as(decision, &trunk.event));
             return match step.filter(|_| change == Change::Drop) {
                 Some(step) => self
                     .without_step(trunk, step)?
@@ -80,8 +84,10 @@ impl Runner {
             }
         };
         let decision = fate.map(|fate| Decision::Datagram { id: send, from: datagram.from, to, fate });
-        trunk.stem.schedule.decisions.retain(|decision| !is_replaced(decision));
-        trunk.stem.schedule.decisions.extend(decision.clone());
+        let decisions = &trunk.stem.schedule.decisions;
+        let removed = Vec::from_iter((0..).zip(decisions).filter(|it| is_replaced(it.1)).map(|it| it.0));
+        let end = (decisions.len() - removed.len()) as u64;
+        trunk.stem.apply(Edit { removed, added: decision.clone().map(|decision| (end, decision)) });
 
         let taken = self.replay_between(&trunk.stem, datagram.sent, time, |entry| {
             if entry.time < time || entry.id == send && matches!(entry.what, What::Send(..)) {
@@ -94,55 +100,67 @@ impl Runner {
                 _ => "the scenario does not allow the loss of its datagram at that moment; try a delay",
             }));
         }
-        trunk.is_avoided = self.avoids(&trunk.stem, trunk.stem.schedule.clone())?;
+        trunk.alone = self.recurrence_under(&trunk.stem, trunk.stem.schedule.clone())?;
         Ok(trunk)
     }
 
-    /// Whether `schedule` lacks the stem's failure, if that has one.
-    fn avoids(&mut self, stem: &Stem, schedule: Schedule) -> Result<Option<bool>, Error> {
-        let Some((_, give_up_at)) = stem.failure else { return Ok(None) };
-        let attempt = Attempt { give_up_at, ..replay_of(&stem.run, schedule, stem.until.clone()) };
-        Ok(Some(!stem.has_failure(&self.execute(On::First, &attempt, &mut drop)?)))
+    /// Whether `schedule` has the stem's failure, if that has one.
+    fn recurrence_under(&mut self, stem: &Stem, schedule: Schedule) -> Result<Option<Recurrence>, Error> {
+        self.recurrence_in(
+            stem,
+            Attempt { horizon: stem.horizon, ..replay_of(&stem.run, schedule, Until::End) },
+        )
     }
 
     /// The trunk that leaves its schedule just before the step at this place, and never takes it. It is `None` if the
     /// scenario insists on the step.
     fn without_step(&mut self, mut trunk: Trunk, place: usize) -> Result<Option<Trunk>, Error> {
         let mut rest = trunk.stem.schedule.clone();
-        rest.decisions.remove(place);
-        trunk.is_avoided = self.avoids(&trunk.stem, rest)?;
-        let Decision::Step(step) = &mut trunk.stem.schedule.decisions[place] else {
-            unreachable!("it is a step")
+        let decision = rest.decisions.remove(place);
+        let Decision::Step(step @ Step { id, when, .. }) = &decision else { unreachable!("it is a step") };
+        // The chosen entry may be a later one of the step, as when a crash goes on to lose its disk.
+        let start = match *when {
+            Trigger::At(time) | Trigger::InPlaceOf { at: time, .. } => time.min(trunk.event.time),
+            Trigger::After { .. } => VirtualTime::ZERO,
         };
+        let mut first = (trunk.event.index, trunk.event.time);
+        self.replay_between(&trunk.stem, start, trunk.event.time, |entry| {
+            if is_logged_as(&decision, &entry) {
+                first = first.min((entry.index, entry.time));
+            }
+        })?;
+        trunk.alone = self.recurrence_under(&trunk.stem, rest)?;
         // Were it deleted, a step that the scenario declares would come back. One that is moved is no longer the declared one.
-        let (id, later) = (step.id, trunk.event.time + Duration::from_nanos(1));
-        (step.when, trunk.after) = (Trigger::At(later), trunk.event.index.saturating_sub(1));
+        let later = first.1 + Duration::from_nanos(1);
+        let moved = Decision::Step(Step { when: Trigger::At(later), ..step.clone() });
+        trunk.stem.apply(Edit { removed: vec![place as u64], added: Some((place as u64, moved)) });
+        trunk.after = first.0.saturating_sub(1);
         let log = Some(Filter { indices: 0..0, ..Filter::default() });
         let give_up_at = later + Duration::from_nanos(1);
         let attempt = Attempt { log, give_up_at, ..trunk.stem.branch(trunk.after, 0) };
         let taken = self.execute(On::First, &attempt, &mut drop)?.schedule.unwrap_or_default().decisions;
-        let is_taken = taken.stream().any(|it| matches!(it, Decision::Step(step) if step.id == id));
+        let is_taken = taken.stream().any(|it| matches!(it, Decision::Step(step) if step.id == *id));
         Ok((!is_taken).then_some(trunk))
     }
 
-    /// Replays a stem up to `end`, passes on its entries from `start` on, and returns the decisions that took effect.
+    /// Replays a stem up to `end` and past any failure, passes on its entries from `start` on, and returns the decisions that took effect.
     fn replay_between(
         &mut self,
-        Stem { run, schedule, until, .. }: &Stem,
+        Stem { run, schedule, .. }: &Stem,
         start: VirtualTime,
         end: VirtualTime,
         mut on_entry: impl FnMut(Entry),
     ) -> Result<Vec<Decision>, Error> {
         let end = end + Duration::from_nanos(1);
         let log = Some(Filter { time: start..end, ..Filter::default() });
-        let attempt = Attempt { log, give_up_at: end, ..replay_of(run, schedule.clone(), until.clone()) };
+        let attempt = Attempt { log, give_up_at: end, ..replay_of(run, schedule.clone(), Until::End) };
         let schedule = self.execute(On::First, &attempt, &mut on_entry)?.schedule;
         Ok(schedule.expect("an attempt with a log reports its schedule").decisions.to_vec())
     }
 }
 
-/// Whether `decision` is the step that `entry` logs.
-fn begins(decision: &Decision, entry: &Entry) -> bool {
+/// Whether `decision` is a step, and `entry` one of those that it logs.
+fn is_logged_as(decision: &Decision, entry: &Entry) -> bool {
     entry.decided
         && match *decision {
             Decision::Step(Step { when: Trigger::InPlaceOf { event, .. }, .. }) => event == entry.id,

@@ -7,12 +7,11 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use seedbed_format::log::Filter;
-use seedbed_format::{Attempt, Odds, OddsAfter, Trace, Which};
+use seedbed_format::{Odds, OddsAfter, Tally, Trace, Which};
 
 use super::Stem;
 use crate::executor::{Executor, Order, Priority};
 use crate::replay::only_failures;
-use crate::runner::On;
 use crate::{Error, Runner};
 
 /// Into how many stretches the log is divided at first.
@@ -30,7 +29,7 @@ impl Runner {
         wanted.dedup();
         while !wanted.is_empty() {
             counts.extend(self.count_failures(helpers, &stem, &wanted, seeds)?);
-            wanted = middles(&counts, tries);
+            wanted = middles(&counts);
         }
         let mut points: Vec<OddsAfter> = Vec::new();
         self.log(trace, which, Filter::default(), |entry| {
@@ -42,34 +41,34 @@ impl Runner {
             {
                 previous.entry = entry.clone();
             }
-            points.extend(counts.get(&entry.index).map(|&fail| OddsAfter {
+            points.extend(counts.get(&entry.index).map(|&tally| OddsAfter {
                 index: entry.index,
                 entry,
-                fail,
+                tally,
             }));
         })?;
         Ok(Odds { tries, by, points })
     }
 
-    /// How many of the branches from each of these events have the stem's failure.
+    /// What the branches from each of these events show about the stem's failure.
     fn count_failures(
         &mut self,
         helpers: &mut Executor,
         stem: &Stem,
         events: &[u64],
         seeds: &[u64],
-    ) -> Result<BTreeMap<u64, u32>, Error> {
-        let give_up_at = stem.failure.as_ref().expect("only a failure has odds").1;
+    ) -> Result<BTreeMap<u64, Tally>, Error> {
         let jobs = events.iter().flat_map(|&after| seeds.iter().map(move |&seed| (after, seed)));
         let work = |runner: &mut Self, (after, seed), tell: &dyn Fn(_)| {
-            let ending =
-                runner.execute(On::First, &Attempt { give_up_at, ..stem.branch(after, seed) }, &mut drop)?;
-            tell((after, stem.has_failure(&ending)));
+            tell((
+                after,
+                runner.recurrence_in(stem, stem.branch(after, seed))?.expect("only a failure has odds"),
+            ));
             Ok(())
         };
-        let mut counts = BTreeMap::new();
-        self.execute_on(helpers, jobs, Order::Jobs, work, |(after, fails)| {
-            *counts.entry(after).or_default() += u32::from(fails);
+        let mut counts = BTreeMap::<_, Tally>::new();
+        self.execute_on(helpers, jobs, Order::Jobs, work, |(after, recurrence)| {
+            counts.entry(after).or_default().add(&recurrence);
             ControlFlow::<()>::Continue(())
         })?;
         Ok(counts)
@@ -77,17 +76,18 @@ impl Runner {
 }
 
 /// The events to try next: one within each stretch over which the odds rise, or become certain.
-fn middles(counts: &BTreeMap<u64, u32>, tries: u32) -> Vec<u64> {
-    let last_doubt = counts.iter().rfind(|(_, fail)| **fail < tries).map(|(index, _)| *index);
+fn middles(counts: &BTreeMap<u64, Tally>) -> Vec<u64> {
+    let last_doubt = counts.iter().rfind(|(_, tally)| !tally.is_certain()).map(|(index, _)| *index);
     let stretches =
         counts.iter().zip(counts.iter().skip(1)).filter(|&((&start, &earlier), (&end, &later))| {
-            start + 1 < end && (Odds::is_rise(tries, earlier, later) || Some(start) == last_doubt)
+            start + 1 < end && (later.has_risen_from(earlier) || Some(start) == last_doubt)
         });
     stretches.map(|((start, _), (end, _))| start.midpoint(*end)).collect()
 }
 
 #[test]
 fn bisection_finds_each_step_and_where_doubt_ends() {
+    let of_50 = |seen| Tally { seen, avoided: 50 - seen, unknown: 0 };
     let mut rng = fastrand::Rng::with_seed(1);
     for _ in 0..200 {
         let (first, second) = (rng.u64(1..400), rng.u64(400..800));
@@ -95,8 +95,8 @@ fn bisection_finds_each_step_and_where_doubt_ends() {
         let fail = |at| [(certain, 50), (second, 49), (first, 25), (0, 0)].into_iter().find(|it| at >= it.0);
         let (mut counts, mut wanted) = (BTreeMap::new(), vec![0, 1000]);
         while !wanted.is_empty() {
-            counts.extend(wanted.iter().map(|&at| (at, fail(at).unwrap().1)));
-            wanted = middles(&counts, 50);
+            counts.extend(wanted.iter().map(|&at| (at, of_50(fail(at).unwrap().1))));
+            wanted = middles(&counts);
         }
         assert!(
             [first, second, certain]

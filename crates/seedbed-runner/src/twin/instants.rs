@@ -1,6 +1,6 @@
 //! An event log, as what each node was given and what it did at each instant.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use seedbed_format::log::{Datagram, Entry, What};
 use seedbed_format::{Difference, NodeId, VirtualTime};
@@ -16,8 +16,12 @@ pub(super) struct Instant {
     pub index: u64,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
+    /// The name of each value that it published, with its place among the outputs.
+    pub published: Vec<(String, usize)>,
     /// Whether a fault may have cut its work short or held a thread up. How far it got then depends on the order of that work.
     pub is_interrupted: bool,
+    /// For each thing that had unsynced writes at a crash, how many of them were kept.
+    kept: BTreeMap<String, usize>,
     has_exited: bool,
 }
 
@@ -70,9 +74,16 @@ impl Instant {
             index,
             inputs: Vec::new(),
             outputs: Vec::new(),
+            published: Vec::new(),
             is_interrupted: false,
+            kept: BTreeMap::new(),
             has_exited: false,
         }
+    }
+
+    /// Whether a crash treated the files that both wrote alike. Files are not compared, so those of only one do not count.
+    pub fn has_kept_as(&self, other: &Self) -> bool {
+        self.kept.iter().all(|(name, count)| other.kept.get(name).is_none_or(|theirs| theirs == count))
     }
 
     /// What the node was given, as a noun.
@@ -117,12 +128,15 @@ impl Instants {
             What::Crash | What::Stall { .. } | What::Busy(_, Some(_)) | What::EndOfStall(_)
         );
         let is_exit = matches!(entry.what, What::Exit(_));
-        let is_of_kill = matches!(entry.what, What::Crash | What::Killed(_) | What::Kept { .. });
+        let is_of_kill = matches!(entry.what, What::Crash | What::Killed(_));
         let other = |name, what: &What| Ok(Input::Other(name, format!("{what:?}")));
+        let mut published = None;
         let deed = match entry.what {
             What::Send(datagram, _) => Err(Output::Datagram(datagram.into())),
             What::Event(text) => Err(Output::Text("event", text)),
-            What::Publish(name, _, text) => Err(Output::Text("value", format!("{name} {text}"))),
+            What::Publish(name, _, text) => {
+                Err(Output::Text("value", format!("{} {text}", published.insert(name))))
+            }
             What::Exit(exit) => Err(Output::Text("exit", exit.to_string())),
             What::Deliver(Datagram { from, sent, label, .. }) => {
                 Ok(Input::Datagram { from, sent, kind: label.kind, part: label.part })
@@ -136,13 +150,16 @@ impl Instants {
             // Threads may have other names, and be stalled at other lines.
             What::Stall { stall, .. } => Ok(Input::Other("a stall", format!("{stall:?}"))),
             What::EndOfStall(_) => Ok(Input::Other("the end of a stall", String::new())),
-            ref what @ (What::Crash
-            | What::Wipe
-            | What::Pause
-            | What::Kept { .. }
-            | What::Killed(_)
-            | What::DiskFault(..)
-            | What::Machine(_)) => other("a fault", what),
+            What::Killed(_) => Ok(Input::Other("a fault", "Killed".into())),
+            What::Kept { kept, lost } => {
+                let crash = self.latest.get(&node).map(|&place| &mut self.all[place]);
+                let Some(crash) = crash.filter(|it| it.time == entry.time) else { return };
+                lost.into_iter().for_each(|name| _ = crash.kept.entry(name).or_default());
+                return kept.into_iter().for_each(|name| *crash.kept.entry(name).or_default() += 1);
+            }
+            ref what @ (What::Crash | What::Wipe | What::Pause | What::DiskFault(..) | What::Machine(_)) => {
+                other("a fault", what)
+            }
             // The fate of a datagram shows in what its receiver is given, and the rest is no doing of a node.
             _ => return,
         };
@@ -158,6 +175,7 @@ impl Instants {
         }
         instant.has_exited |= is_exit;
         instant.is_interrupted |= is_interrupted;
+        instant.published.extend(published.map(|name| (name, instant.outputs.len())));
         match deed {
             Ok(input) => instant.inputs.push(input),
             Err(output) => instant.outputs.push(output),

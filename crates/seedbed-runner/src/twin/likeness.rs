@@ -1,12 +1,12 @@
 //! Whether a node did the same in two builds, at an instant at which it was given the same.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::SocketAddr;
 
 use seedbed_format::log::Datagram;
 
 use super::instants::{Instant, Output};
-use super::wording::{Detail, Way, Wording};
+use super::wording::{Detail, Mark, Strings, Way, Wording, is_plain, strings};
 
 /// How the outputs of two instants compare, apart from their details.
 pub(super) enum Likeness {
@@ -20,8 +20,10 @@ pub(super) enum Likeness {
     Incomparable,
 }
 
-/// The details that differ in the outputs that both instants have. One without a way is no difference.
-pub(super) type Details = Vec<(String, Option<Way>)>;
+/// A detail's kind, its way, and the values in which it differs. One without a way is no difference.
+pub(super) type NamedDetail = (String, Option<Way>, Vec<Mark>);
+/// The details that differ in the outputs that both instants have.
+pub(super) type Details = Vec<NamedDetail>;
 
 impl Likeness {
     /// `soon` gives what the node did next in the old build, for 0, or in the new.
@@ -35,15 +37,26 @@ impl Likeness {
             return (Self::Alike { is_shuffled: false }, Details::new());
         }
         let is_interrupted = old.is_interrupted || new.is_interrupted;
-        let deeds =
-            |outputs: Vec<&'a Output>| Vec::from_iter(outputs.into_iter().map(|it| Deed::of(it, nodes)));
-        let [old, new] = [old, new].map(|instant| deeds(instant.outputs.iter().collect()));
+        let deeds = |outputs: Vec<&'a Output>, strings| {
+            Vec::from_iter(
+                outputs.into_iter().enumerate().map(|(place, it)| Deed::of(it, place, nodes, strings)),
+            )
+        };
+        let read = |strings| [old, new].map(|instant| deeds(instant.outputs.iter().collect(), strings));
+        let instants = [old, new];
+        if may_differ_in_a_key(old, new) {
+            let [old, new] = read(Strings::AsValues);
+            if old.len() == new.len() && beyond(&old, &new, Deed::identity).is_empty() {
+                return Self::of_same(instants, old, new);
+            }
+        }
+        let [old, new] = read(Strings::AsWords);
         let (only_old, only_new) = (beyond(&old, &new, Deed::identity), beyond(&new, &old, Deed::identity));
         if only_old.is_empty() && only_new.is_empty() {
-            return Self::of_same(old, new);
+            return Self::of_same(instants, old, new);
         }
         let is_put_off = |surplus: &[&Deed<'_>], side| {
-            let later = deeds(soon(side));
+            let later = deeds(soon(side), Strings::AsWords);
             !surplus.is_empty() && beyond(surplus.iter().copied(), &later, Deed::identity).is_empty()
         };
         // If a turn was cut short, or each build puts off what the other does first, that may be a swap, and so shows
@@ -57,7 +70,12 @@ impl Likeness {
     }
 
     /// For deeds that are the same, in some order.
-    fn of_same<'a>(mut old: Vec<Deed<'a>>, mut new: Vec<Deed<'a>>) -> (Self, Details) {
+    fn of_same<'a>(
+        instants: [&Instant; 2],
+        mut old: Vec<Deed<'a>>,
+        mut new: Vec<Deed<'a>>,
+    ) -> (Self, Details) {
+        let last_values = last_values(instants, [&old, &new]);
         let is_shuffled = old.iter().zip(&new).any(|(one, other)| one.identity() != other.identity());
         for deeds in [&mut old, &mut new] {
             deeds.sort_by(|one, other| one.queue().cmp(&other.queue()));
@@ -73,7 +91,7 @@ impl Likeness {
         let [old_queues, new_queues] =
             [&old, &new].map(|deeds| deeds.chunk_by(|one, other| one.queue() == other.queue()));
         let has_moved = old_queues.zip(new_queues).any(has_moved);
-        let details = details(&old, &new, has_moved);
+        let details = [details(&old, &new, has_moved), last_values].concat();
         // What is in a datagram cannot be seen, so two to one address may have changed places.
         if has_moved
             && new.windows(2).any(|pair| pair[0].queue().is_ok() && pair[0].queue() == pair[1].queue())
@@ -82,6 +100,39 @@ impl Likeness {
         }
         (Self::Alike { is_shuffled: is_shuffled || has_moved }, details)
     }
+}
+
+/// The names that are left with another value, since their values were published in another order.
+fn last_values(instants: [&Instant; 2], deeds: [&[Deed<'_>]; 2]) -> Details {
+    let mut published = BTreeMap::<&str, [Vec<&Deed<'_>>; 2]>::new();
+    for (side, instant) in instants.into_iter().enumerate() {
+        for (name, place) in &instant.published {
+            published.entry(name).or_default()[side].push(&deeds[side][*place]);
+        }
+    }
+    let differences = published.into_iter().filter_map(|(name, [old, new])| {
+        let (one, other) = (*old.last()?, *new.last()?);
+        let is_among = |deed: &Deed<'_>, all: &[&Deed<'_>]| all.iter().any(|it| it.output == deed.output);
+        let has_moved = one.identity() != other.identity() || is_among(one, &new) && is_among(other, &old);
+        let (sort, family) = one.output.family();
+        (one.output != other.output).then(|| {
+            let kind = format!("{}: its last value", kind_of(sort, family));
+            (kind, has_moved.then_some(Way::Other), vec![Mark::of(name)])
+        })
+    });
+    differences.collect()
+}
+
+/// Whether only one of two instants has a string that is no plain word. A short key can be spelt as a word, but seldom twice.
+fn may_differ_in_a_key(old: &Instant, new: &Instant) -> bool {
+    let [old, new] = [old, new].map(|instant| {
+        let texts = instant.outputs.iter().filter_map(|output| match output {
+            Output::Datagram(_) => None,
+            Output::Text(_, text) => Some(text),
+        });
+        BTreeSet::from_iter(texts.flat_map(|text| strings(text)))
+    });
+    old.symmetric_difference(&new).any(|string| !is_plain(string))
 }
 
 /// Compares each deed with its like in the other build, if it has one.
@@ -93,16 +144,35 @@ fn details<'a>(old: &[Deed<'a>], new: &[Deed<'a>], have_moved: bool) -> Details 
             alike.entry(deed.identity()).or_default()[side].push(deed);
         }
     }
-    let pairs = alike.values().flat_map(|[old, new]| old.iter().zip(new));
-    let details = pairs.flat_map(|(old, new)| {
-        new.wording.details_against(&old.wording).into_iter().map(|(detail, way)| (new.name(detail), way))
-    });
-    details.collect()
+    let mut details = Details::new();
+    for [old, new] in alike.values() {
+        let pairs = old.iter().zip(new);
+        let found = pairs.map(|(old, new)| (old, new.wording.details_against(&old.wording)));
+        let found = Vec::from_iter(found.filter(|(_, details)| !details.is_empty()));
+        if found.is_empty() {
+            continue;
+        }
+        let mut surplus = BTreeMap::<_, i64>::new();
+        for (sign, deed) in old.iter().map(|deed| (1, deed)).chain(new.iter().map(|deed| (-1, deed))) {
+            deed.wording.all_values().for_each(|value| *surplus.entry(value).or_default() += sign);
+        }
+        for (deed, (detail, way, places)) in
+            found.into_iter().flat_map(|(deed, all)| all.into_iter().map(move |it| (deed, it)))
+        {
+            // A value is known by its place and by itself, since the order of values or of outputs may be drawn.
+            let gone = deed.wording.values_of(&detail).filter(|value| surplus[value] > 0).map(Mark::of);
+            let marks = places.into_iter().map(|place| Mark::of((deed.place, place))).chain(gone).collect();
+            details.push((deed.name(detail), way, marks));
+        }
+    }
+    details
 }
 
 /// An output, as far as it is compared.
 struct Deed<'a> {
     output: &'a Output,
+    /// Its place among the outputs of its instant.
+    place: usize,
     kind: String,
     wording: Wording<'a>,
 }
@@ -111,16 +181,17 @@ struct Deed<'a> {
 type Envelope<'a> = (SocketAddr, u8, u8, &'a str);
 
 impl<'a> Deed<'a> {
-    fn of(output: &'a Output, nodes: &HashSet<&str>) -> Self {
+    fn of(output: &'a Output, place: usize, nodes: &HashSet<&str>, strings: Strings) -> Self {
         match output {
             Output::Datagram(datagram) => Self {
                 output,
+                place,
                 kind: kind_of("datagram", datagram.label.kind.name()),
                 wording: Wording::default(),
             },
             Output::Text(sort, text) => {
-                let wording = Wording::of(text, nodes);
-                Self { output, kind: format!("{sort}{}", wording.phrase()), wording }
+                let wording = Wording::reading(text, nodes, strings);
+                Self { output, place, kind: format!("{sort}{}", wording.phrase()), wording }
             }
         }
     }
@@ -145,6 +216,7 @@ impl<'a> Deed<'a> {
         let family = kind_of(sort, name);
         match detail {
             Detail::Order => format!("{family}: its order"),
+            Detail::Shape => format!("{family}: its shape"),
             Detail::Pairs => format!("{family}: which key has which value"),
             Detail::Number(slot) => format!("{family}: the number{}", slot.phrase(name)),
             Detail::Text(slot) => format!("{family}: the text{}", slot.phrase(name)),

@@ -7,19 +7,17 @@ mod example;
 mod instants;
 mod likeness;
 mod parting;
+mod redraws;
 mod slots;
 #[cfg(test)]
 mod tests;
 mod wording;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::HashSet;
 
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{
-    Attempt, Choices, Conclusion, Ending, NodeId, Run, Strategy, Twin, Twins, Until, VirtualTime,
-};
+use seedbed_format::{Attempt, Choices, Conclusion, Ending, Run, Strategy, Twin, Twins, Until, VirtualTime};
 
-use self::example::just_after;
 use self::instants::Instants;
 use self::parting::Parting;
 use crate::build::Build;
@@ -29,8 +27,6 @@ use crate::tries::TRIES;
 
 /// How many entries of a log are compared. Both logs are held in memory, at about 200 bytes for each.
 const ENTRIES_MAX: u64 = 1_000_000;
-/// How often the old build may draw other random numbers for one run. Its nodes can part before they reach a detail.
-const REDRAWS_MAX: u32 = 4;
 /// How many characters a reason may have.
 const REASON_LENGTH_MAX: usize = 300;
 
@@ -60,6 +56,13 @@ impl Logged {
         }
         parting
     }
+}
+
+/// Both builds' logs under the same decisions, the old one's first.
+struct Sides {
+    logs: [Logged; 2],
+    /// What executes the old one's again.
+    attempt: Attempt,
 }
 
 impl Runner {
@@ -128,18 +131,24 @@ impl Runner {
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let was = old.logged(&attempt, &mut |_| {}).and_then(finished).map_err(in_old_build)?;
         let is = finished(self.logged(&attempt, &mut |_| {})?)?;
-        let Parting { sightings, is_shuffled, details, outputs, compared, families, .. } = was.compare(&is);
-        if was.ending.rules != is.ending.rules && (compared < outputs || !sightings.is_empty()) {
-            let why = "the logs differ, and so do the releases of seedbed that made the two builds; compile the last good \
-                       commit with this one";
-            return Err(Error::Input(why.into()));
-        }
-        let details = details.into_iter().map(|((kind, _), place)| (kind, place)).collect();
-        let drawn = old.drawn_among(details, &attempt, &was).map_err(in_old_build)?;
+        // Decisions that were made for another build disturb it less, so these come from each one's own.
+        let measurements =
+            [&was, &is].map(|side| side.ending.coverage.all_measurements(side.ending.datagrams));
         let old_failures = match &was.ending.conclusion {
             Conclusion::Failed(failures) => failures.iter().map(|it| it.signature().group()).collect(),
             _ => Default::default(),
         };
+        let Sides { logs: [was, is], attempt } = self.with_same_decisions(old, run, [was, is])?;
+        let parting = was.compare(&is);
+        if was.ending.rules != is.ending.rules
+            && (parting.compared < parting.outputs || !parting.sightings.is_empty())
+        {
+            let why = "the logs differ, and so do the releases of seedbed that made the two builds; compile the last good \
+                       commit with this one";
+            return Err(Error::Input(why.into()));
+        }
+        let drawn = old.redraw(&parting, &attempt, &was).map_err(in_old_build)?;
+        let Parting { sightings, is_shuffled, outputs, compared, families, .. } = parting;
         Ok(Twins {
             differences: sightings.into_iter().map(|it| (it.difference, it.index)).collect(),
             is_shuffled,
@@ -148,36 +157,36 @@ impl Runner {
             compared,
             families,
             old_failures,
-            measurements: [was, is].map(|side| side.ending.coverage.all_measurements(side.ending.datagrams)),
+            measurements,
             cpu: self.cpu() + old.cpu(),
         })
     }
 
-    /// Whether the details at these `places` are not as `logged`, once this build's nodes draw other random numbers.
-    fn drawn_among(
+    /// Takes both builds' `logs` under the run's strategy. That aims at what is no output too, such as a write, and one other
+    /// choice shifts all that follow. So if it decided otherwise for them, one is executed again with the other's decisions.
+    ///
+    /// The seed says which one leads. Faults are then aimed both at what an edit adds and at what it removes.
+    fn with_same_decisions(
         &mut self,
-        mut places: BTreeSet<(String, (VirtualTime, NodeId))>,
-        attempt: &Attempt,
-        logged: &Logged,
-    ) -> Result<BTreeMap<String, bool>, Error> {
-        let mut has_varied = BTreeMap::new();
-        for entropy_salt in 1..=REDRAWS_MAX {
-            let Some(last) = places.iter().map(|&(_, (time, _))| time).max() else { break };
-            let again = Attempt { entropy_salt, give_up_at: just_after(last), ..attempt.clone() };
-            let Some(redrawn) = unless_hopeless(self.logged(&again, &mut |_| {}))? else { continue };
-            let Parting { varied, parted_at, .. } = logged.compare(&redrawn);
-            for place @ (_, (time, node)) in &places {
-                if varied.contains(place) || parted_at.get(node).is_none_or(|at| at > time) {
-                    has_varied.insert(place.clone(), varied.contains(place));
-                }
+        old: &mut Self,
+        run: &Run,
+        mut logs: [Logged; 2],
+    ) -> Result<Sides, Error> {
+        let replay = |of: &Logged| {
+            let choices = of.ending.schedule.clone().map_or(Choices::Strategy, Choices::Recorded);
+            Attempt { horizon: of.ending.horizon(), ..Attempt::new(run.clone(), choices) }
+        };
+        if logs[0].ending.schedule != logs[1].ending.schedule {
+            let leader = usize::from(blake3::hash(&run.seed.to_le_bytes()).as_bytes()[0] % 2);
+            let (follower, attempt) = (if leader == 0 { self } else { old }, replay(&logs[leader]));
+            // If it cannot follow, it is compared as far as its own decisions are the same.
+            let followed = unless_hopeless(follower.logged(&attempt, &mut |_| {}))?;
+            if let Some(Ok(followed)) = followed.map(finished) {
+                logs[1 - leader] = followed;
+                return Ok(Sides { logs, attempt });
             }
-            places = &places - &varied;
         }
-        let mut drawn = BTreeMap::new();
-        for ((kind, _), has_varied) in has_varied.into_iter().take(Twins::LISTED_MAX) {
-            *drawn.entry(kind).or_insert(true) &= has_varied;
-        }
-        Ok(drawn)
+        Ok(Sides { attempt: replay(&logs[0]), logs })
     }
 
     /// Executes `attempt` past any failures, whatever its conclusion. `on_entry` is shown its log.

@@ -13,8 +13,8 @@ use std::time::Duration;
 use seedbed_format::{Difference, NodeId, Twins, VirtualTime};
 
 use super::instants::{Input, Instant};
-use super::likeness::{Details, Likeness, kind_of};
-use super::wording::{Detail, Way, Wording};
+use super::likeness::{Details, Likeness, NamedDetail, kind_of};
+use super::wording::{Detail, Mark, Way, Wording};
 
 /// For how long an output may be put off in favour of another, and lean no way.
 const SOON: Duration = Duration::from_secs(3);
@@ -37,16 +37,24 @@ pub(super) struct Sighting {
     pub index: u64,
 }
 
+/// One value of the old log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Spot {
+    pub time: VirtualTime,
+    pub node: NodeId,
+    mark: Mark,
+}
+
 /// What two logs have in common, and what not.
 #[derive(Debug, Default)]
 pub(super) struct Parting {
     /// The distinct differences, the earliest first.
     pub sightings: Vec<Sighting>,
     pub is_shuffled: bool,
-    /// The details among them, each with its ways, and where each of those first shows.
-    pub details: BTreeMap<(String, Way), (VirtualTime, NodeId)>,
-    /// Each place at which the values of a detail differ, be it in no way.
-    pub varied: BTreeSet<(String, (VirtualTime, NodeId))>,
+    /// The details among them, each with its ways.
+    pub details: BTreeSet<(String, Way)>,
+    /// For each detail, the values that differ, be it in no way.
+    pub varied: BTreeMap<String, HashSet<Spot>>,
     /// When each node that has parted did.
     pub parted_at: HashMap<NodeId, VirtualTime>,
     /// The outputs of both logs, and those of them that were compared.
@@ -119,12 +127,12 @@ pub(super) fn compare(
             Likeness::Differs(kinds) => parting.note(old, new, kinds),
             Likeness::Reordered => {
                 parting.is_shuffled = true;
-                parting.note_detail(old, new, ORDER.into(), Some(Way::Other));
+                parting.note_detail(old, new, (ORDER.into(), Some(Way::Other), vec![Mark::of(ORDER)]));
             }
             Likeness::Alike { is_shuffled } => parting.is_shuffled |= is_shuffled,
             Likeness::Incomparable => {}
         }
-        details.into_iter().for_each(|(kind, way)| parting.note_detail(old, new, kind, way));
+        details.into_iter().for_each(|detail| parting.note_detail(old, new, detail));
     }
     let named = families.into_iter().map(|((sort, name), is_compared)| (kind_of(sort, name), is_compared));
     parting.families = named.take(Twins::LISTED_MAX).collect();
@@ -133,13 +141,12 @@ pub(super) fn compare(
 
 impl Parting {
     /// Each is a difference by itself, so that a random number does not disguise one that means something.
-    fn note_detail(&mut self, old: &Instant, new: &Instant, kind: String, way: Option<Way>) {
-        let place = (new.time, new.node);
-        if let Some(way) = way.filter(|&way| !self.details.contains_key(&(kind.clone(), way))) {
-            self.details.insert((kind.clone(), way), place);
+    fn note_detail(&mut self, old: &Instant, new: &Instant, (kind, way, marks): NamedDetail) {
+        if let Some(way) = way.filter(|&way| self.details.insert((kind.clone(), way))) {
             self.note(old, new, [(kind.clone(), way)].into());
         }
-        self.varied.insert((kind, place));
+        let spots = marks.into_iter().map(|mark| Spot { time: new.time, node: new.node, mark });
+        self.varied.entry(kind).or_default().extend(spots);
     }
 
     fn note(&mut self, old: &Instant, new: &Instant, kinds: BTreeMap<String, Way>) {
@@ -207,13 +214,14 @@ fn other_inputs(old: &Instant, new: &Instant) -> BTreeMap<String, Way> {
 
 fn have_same_inputs(old: &Instant, new: &Instant, nodes: &HashSet<&str>) -> bool {
     old.inputs.len() == new.inputs.len()
+        && old.has_kept_as(new)
         && old.inputs.iter().zip(&new.inputs).all(|pair| match pair {
             (Input::Command(old), Input::Command(new)) if old != new => {
                 let [old, new] = [old, new].map(|text| Wording::of(text, nodes));
                 let differs_in_keys_only = new
                     .details_against(&old)
                     .iter()
-                    .all(|(detail, way)| way.is_none() || matches!(detail, Detail::Text(_)));
+                    .all(|(detail, way, _)| way.is_none() || matches!(detail, Detail::Text(_)));
                 old.items == new.items && old.fields == new.fields && differs_in_keys_only
             }
             (old, new) => old == new,

@@ -6,7 +6,7 @@
 const PARTS_MAX: usize = 6;
 const PLACE_MAX: usize = 16;
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Slot<'a> {
     words: Vec<&'a str>,
     /// Counted from 0, the outermost first, and without the zeros at the end.

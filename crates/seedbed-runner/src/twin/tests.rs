@@ -81,10 +81,12 @@ fn keys_and_nonces_are_details_and_the_ids_of_requests_no_difference() {
         ("Encrypted with key abcdef", "Encrypted with key 0bcdef"),
         ("Chose 18446744073709551615", "Chose 922337203685477580"),
         ("Session \"ZrjbGzydwGoGuwL+a7/Qx9TTbe\"", "Session \"k3/PlmnoQrs+tuvWxyzabcdEfg\""),
+        ("Session { key: \"ZrjbGzyd\" }", "Session { key: \"k3/Plm+o\" }"),
+        ("Session(\"password\", n1)", "Session(\"QxwTTbe=\", n1)"),
         ("Dialled 12D3KooWQYhTNQdmr3ArTeUHRYzFg94B", "Dialled 12D3KooWAbcTNQdmr3ArTeUHRYzFg777"),
     ] {
         let Parting { details, parted_at, compared, .. } = parting(&[emit(1, 0, old)], &[emit(1, 0, new)]);
-        assert!(details.keys().all(|(kind, way)| kind.contains(": the text") && *way == Way::Other), "{old}");
+        assert!(details.iter().all(|(kind, way)| kind.contains(": the text") && *way == Way::Other), "{old}");
         assert_eq!((details.is_empty(), parted_at.len(), compared), (false, 0, 2), "{old}");
     }
 }
@@ -116,6 +118,11 @@ fn a_word_an_item_and_a_number_each_lean_one_way() {
             "Peer { ok: true, out: false }",
             "Peer { ok: false, out: true }",
             "on a timer, more `event Peer ok false out true`, less `event Peer ok true out false`",
+        ),
+        (
+            "Is(\"leader\")",
+            "Is(\"TimedOut\")",
+            "on a timer, more `event Is TimedOut`, less `event Is leader`",
         ),
         ("-3", "4", "on a timer, more `event: the number`"),
         ("Found n1", "Found n2", "on a timer, other `event Found`"),
@@ -282,10 +289,17 @@ fn a_value_that_is_drawn_does_not_vouch_for_its_neighbours() {
         ["Has {1: 100, 2: 200}", "Has {2: 200, 1: 100}", "Has {1: 0, 2: 0}"],
         ["Has {1: 100, 2: 200}", "Has {2: 200, 1: 100}", "Has {1: 200, 2: 100}"],
         ["Has {1: 100, 2: 200}", "Has {8: 200, 9: 100}", "Has {1: 0, 2: 0}"],
+        ["Has [71, 3]", "Has [52, 3]", "Has [98, 4]"],
+        ["Has [71, 3]", "Has [3, 52]", "Has [98, 4]"],
+        ["Has [71, 3, 4]", "Has [52, 3, 4]", "Has [98, 4, 3]"],
+        ["Has [71, 3]", "Has [52, 3]", "Has [98, 3, 3]"],
+        ["Has {1: 71, 2: 3, 3: 4}", "Has {3: 4, 1: 52, 2: 3}", "Has {1: 98, 2: 4, 3: 3}"],
+        ["Has([1, 2], [n1, n2])", "Has([2, 1], [n1, n2])", "Has([2, 1], [n2, n1])"],
     ] {
         let [drawn, found] = [redrawn, wrong].map(|new| parting(&[emit(1, 0, old)], &[emit(1, 0, new)]));
-        let is_unexcused =
-            |((kind, _), place): (&(String, _), &_)| !drawn.varied.contains(&(kind.clone(), *place));
+        let is_unexcused = |(kind, _): &(String, _)| {
+            drawn.varied.get(kind).is_none_or(|drawn| !found.varied[kind].is_subset(drawn))
+        };
         assert!(found.details.iter().any(is_unexcused), "{wrong}");
     }
 }
@@ -307,4 +321,65 @@ fn no_text_is_taken_for_a_key_by_its_spelling() {
             "{old}: {found:?}"
         );
     }
+}
+
+#[test]
+fn a_crash_is_another_input_only_if_it_treats_a_file_of_both_builds_otherwise() {
+    let log = |kept: &[&str], lost: &[&str]| {
+        let [kept, lost] = [kept, lost].map(|names| names.iter().map(ToString::to_string).collect());
+        [(1, 0, What::Crash), (1, 0, What::Kept { kept, lost })]
+    };
+    assert_eq!(differences(&log(&["vote"], &[]), &log(&["vote", "notes"], &["log"])), [""; 0]);
+    assert_eq!(
+        differences(&log(&["vote"], &[]), &log(&["notes"], &["vote"])),
+        ["on other inputs, other `inputs: a fault`"]
+    );
+}
+
+#[test]
+fn an_item_that_moves_to_another_list_and_a_sign_are_differences() {
+    for (old, new) in [
+        ("Owners {\"n1\": [1, 2], \"n2\": [3, 4]}", "Owners {\"n1\": [1, 2, 3, 4], \"n2\": []}"),
+        ("Shards({1: [1, 2], 2: [3]})", "Shards({1: [1], 2: [2, 3]})"),
+        ("Buckets([[], [5]])", "Buckets([[5], []])"),
+        ("Buckets([[], [n1]])", "Buckets([[n1], []])"),
+        (
+            "Table([B { at: 4, peers: [] }, B { at: 5, peers: [3] }])",
+            "Table([B { at: 4, peers: [3] }, B { at: 5, peers: [] }])",
+        ),
+        ("Addr([1::2]:80)", "Addr([::1:2]:80)"),
+        ("Text(\"a<b\")", "Text(\"a>b\")"),
+        ("Text(\"x+1\")", "Text(\"x*1\")"),
+        ("Text(\"##--\")", "Text(\"#-#-\")"),
+    ] {
+        let found = differences(&[emit(1, 0, old)], &[emit(1, 0, new)]);
+        assert!(found.len() == 1 && found[0].ends_with(": its shape`"), "{old}: {found:?}");
+    }
+    let [old, new] = ["Has 0xa1 [[], [5]]", "Has 0xb2 [[5], []]"].map(|text| [emit(1, 0, text)]);
+    assert!(differences(&old, &new).concat().contains(": its shape"), "a key hides it");
+}
+
+#[test]
+fn a_field_called_req_is_no_id_of_a_request() {
+    assert_eq!(
+        differences(&[emit(1, 0, "Quorum { req: 3 }")], &[emit(1, 0, "Quorum { req: 1 }")]),
+        ["on a timer, less `event Quorum: the number after req`"]
+    );
+}
+
+#[test]
+fn the_value_that_a_node_is_left_with_is_compared() {
+    let log = |values: [(&str, &str); 2]| {
+        values.map(|(name, text)| (1, 0, What::Publish(name.into(), Default::default(), text.into())))
+    };
+    let swapped = |one, other| differences(&log([one, other]), &log([other, one]));
+    assert_eq!(
+        swapped(("role", "Leader"), ("role", "Follower")),
+        ["on a timer, other `value role: its last value`"]
+    );
+    assert_eq!(
+        swapped(("height", "1"), ("height", "2")),
+        ["on a timer, other `value height: its last value`"]
+    );
+    assert_eq!(swapped(("peer a", "1"), ("peer b", "2")), [""; 0]);
 }

@@ -122,7 +122,7 @@ faults! {
     // `journal/slow-processors.md`.
     /// Make a node's work take virtual time.
     const SLOW_PROCESSOR = 1 << 32, "processors slowed";
-    // This reaches a node's handling of `EMSGSIZE`. `all` omits it, since only a socket that forbids fragments feels it.
+    // This reaches a node's handling of `EMSGSIZE`. `all` omits it, since a correct node need not survive the loss of long datagrams.
     // Allow it for QUIC and the like. See `journal/narrow-links.md`.
     /// Lower the MTU of a node's own interface, to no less than 1,280 bytes.
     const INTERFACE_MTU = 1 << 33, "interface MTUs lowered";

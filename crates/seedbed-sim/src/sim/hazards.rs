@@ -32,6 +32,8 @@ impl<L: Launch> Sim<L> {
     /// Skews the node's calendar, limits its path's MTU, narrows its link, slows its processor, puts it behind a NAT or makes its sends fail, until
     /// [`restore`](Self::restore). This replaces the scenario's earlier impairment of that kind.
     ///
+    /// Each fault point is a kind of its own. One that the build lacks rejects the run, as do over 16 at once in a node.
+    ///
     /// A change to its sends or its calendar fails `checks-complete` in the middle of a turn of the node's that goes on to use them.
     ///
     /// # Panics
@@ -49,9 +51,7 @@ impl<L: Launch> Sim<L> {
             assert!(link.rate > 0, "a link's rate must be above zero; to cut a node off, use `partition`");
         }
         let id = self.action_id();
-        self.change_impairments(node, |world| {
-            world.impairments.begin(node, id, impairment, Lasts::Scripted, &mut world.timeline)
-        });
+        self.change_impairments(node, |world| world.impair(node, id, impairment, Lasts::Scripted));
     }
 
     /// Says that a node is not under test: it is another team's, or a bad peer. To cover its first boot, call this with
@@ -79,7 +79,7 @@ impl<L: Launch> Sim<L> {
         // A node's calls can tell nothing of its path's MTU or a NAT.
         let felt = |World { impairments, .. }: &World| {
             let sends = (impairments.send_error(node), impairments.interface_mtu(node));
-            (impairments.skew(node), sends, impairments.misconduct(node), impairments.fault_point(node))
+            (impairments.skew(node), sends, impairments.misconduct(node), impairments.fault_points(node))
         };
         let before = felt(&self.world);
         self.act(change);
@@ -115,13 +115,15 @@ impl<L: Launch> Sim<L> {
     /// Gives the node an address that it has never had, and takes its former one away. Its process runs on.
     ///
     /// Sockets that are bound or connected from the former address stop working, and routing sockets are told. A node has 250
-    /// addresses, and a change beyond those rejects the run.
+    /// addresses, and a change beyond those rejects the run. It fails `checks-complete` if the node is in the middle of a turn,
+    /// and the rest of that has sent from the former address.
     #[track_caller]
     pub fn roam(&mut self, node: NodeId) {
         note!(self, "roam({node:?})");
         self.boot_if_due(node);
         let id = self.action_id();
         self.act(|world| _ = world.roam(node, id, false, true));
+        self.refuse_if_too_late(node, Reliance::SendError);
         self.world.turns.note_disturbance(node);
     }
 

@@ -63,8 +63,8 @@ impl<L: Launch> Sim<L> {
     /// Keeps these faults away from every matching datagram from now on, whatever is allowed.
     ///
     /// `DROP` also covers a link's own loss. `REORDER` keeps the spared datagrams of a link in their order, and `PARTITION`
-    /// lets them through the schedule's partitions. Faults that befall nodes, such as a restart, still do. Gates and the
-    /// scenario's own partitions and impairments still apply.
+    /// lets them through the schedule's partitions. Faults that befall nodes, such as a restart, a sleep or a roam, still do,
+    /// and a sender still meets its own interface's MTU. Gates and the scenario's own partitions and impairments still apply.
     ///
     /// # Panics
     /// If the pattern has [`first`](Packets::first), or the faults include `FAILED_SEND` or `NARROW_LINK`, which

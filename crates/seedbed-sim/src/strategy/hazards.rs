@@ -249,7 +249,7 @@ impl<S: Strategy> Strategy for WithHazards<S> {
                     Faults::MISBEHAVE if view.is_ours(node) => continue,
                     Faults::MISBEHAVE if !self.corrupted.contains(&node) => GAP_OF_IDLE_BAD_PEER,
                     Faults::MISBEHAVE => gap / 4,
-                    // A node has one at a time, and may have many to go through.
+                    // A node may have many to go through, and one in the branch of another needs both.
                     Faults::FAULT_POINT => gap / 16,
                     _ => gap,
                 };

@@ -26,8 +26,11 @@ pub(crate) fn of(run: &Run, choices: &Choices) -> Result<Box<dyn Strategy>, Stra
 }
 
 /// The strategy with which a branch goes on once it has left its schedule.
+///
+/// That schedule may be a branch's of the same seed. The same dice would then give new steps the ids of steps that it has.
 pub(crate) fn of_branch(run: &Run, branch: &Branch) -> Result<Box<dyn Strategy>, StrategyError> {
-    named(run, Dice::new(run.seed, "branch").fork(branch.seed))
+    let stem = *branch.schedule.digest().0.first_chunk().expect("a digest has 32 bytes");
+    named(run, Dice::new(run.seed, "branch").fork(branch.seed).fork(u64::from_le_bytes(stem)))
 }
 
 fn named(run: &Run, dice: Dice) -> Result<Box<dyn Strategy>, StrategyError> {

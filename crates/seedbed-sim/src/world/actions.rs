@@ -9,7 +9,7 @@ use crate::faults::Faults;
 use crate::record::RecordKind;
 use seedbed_format::log::Loss;
 use seedbed_format::schedule::{Action, Impairment, Redeployment, Trigger};
-use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_format::{Conclusion, EventId, NodeId, VirtualTime};
 use seedbed_machine::messages::Order;
 use seedbed_machine::process::Program;
 use std::collections::VecDeque;
@@ -90,6 +90,7 @@ impl World {
                 Waiting::Command { id, .. } => commands.push(id),
                 Waiting::PortClosed(id) => _ = self.network.closed_ports.take_returned(id),
                 Waiting::Timer(..)
+                | Waiting::OverdueCommand(_)
                 | Waiting::EndOfStall(_)
                 | Waiting::StreamNews(..)
                 | Waiting::Resumption(_)
@@ -113,6 +114,14 @@ impl World {
         );
     }
 
+    /// Puts off the boot of a node that is down. If only its process has ended, its machine sleeps meanwhile.
+    pub fn suspend_while_down(&mut self, node: NodeId, id: EventId) {
+        self.pause_by_script(node, id);
+        if self.has_power(node) {
+            self.nodes.note_sleep(node, id, self.now());
+        }
+    }
+
     /// Ends any pause of the node. If the pause put off its boot, it boots.
     pub fn resume_by_script(&mut self, node: NodeId) {
         self.wake(node);
@@ -122,11 +131,13 @@ impl World {
         }
     }
 
-    /// Ends the pause or the suspension that waits for this event, if any does.
+    /// Ends the pause, the suspension or the work that waits for this event, if any does.
     pub(super) fn end_pause(&mut self, node: NodeId, id: EventId) {
         if self.nodes[node.index()].pause == Some(id) {
             self.wake(node);
             self.nodes.end_pause(node, id, &mut self.timeline);
+        } else {
+            self.nodes.end_work(node, id, &mut self.timeline);
         }
     }
 
@@ -142,6 +153,17 @@ impl World {
         self.nodes
             .get(node.index())
             .is_some_and(|node| (node.up || is_relied_on && node.down_by_strategy) && !node.paused_by_script)
+    }
+
+    /// Begins an impairment, or rejects the run if it is a fault point that the node cannot have.
+    pub(crate) fn impair(&mut self, node: NodeId, id: EventId, impairment: Impairment, lasts: Lasts) {
+        if let Impairment::FaultPoint(point) = impairment
+            && !self.impairments.can_switch_on(node, point)
+        {
+            self.conclusion.get_or_insert(Conclusion::Rejected(crate::code_points::refusal_of(point)));
+        } else {
+            self.impairments.begin(node, id, impairment, lasts, &mut self.timeline);
+        }
     }
 
     /// Whether a strategy's impairment is one that the node can have, and would make a difference.
@@ -174,7 +196,7 @@ impl World {
         let is_declared = matches!(admitted.source, StepSource::Declared | StepSource::Unlisted);
         let is_relied_on = is_declared && !self.scheduler.any_workload;
         match step.action {
-            Action::Prompt(ref mut prompt) if self.nodes.is_running(prompt.node) => {
+            Action::Prompt(ref mut prompt) if self.nodes.is_free(prompt.node) => {
                 let cause = match step.when {
                     Trigger::InPlaceOf { event, .. } if prompts.happened(event, prompt.peer) => return,
                     Trigger::InPlaceOf { event, .. } => event,
@@ -251,7 +273,7 @@ impl World {
                     }
                     None => Lasts::WhileAllowed,
                 };
-                self.impairments.begin(node, id, impairment, lasts, &mut self.timeline);
+                self.impair(node, id, impairment, lasts);
             }
             Action::Rebind(node) if self.impairments.is_behind_nat(node) => {
                 self.impairments.rebind(node, id, true, &self.routes, &mut self.timeline);

@@ -180,6 +180,7 @@ fn script<N: Nodes + Default + 'static>(sim: &mut Sim<Busy>) -> Outcome {
     let reset = Segment::new(ends, SegmentKind::Rst, 0, None);
     learn((processes.is_established(ada, ends), processes.is_reset_by(ada, &reset, address(1).ip())));
     learn((processes.may_be_deadlocked(ada), processes.describe_threads(ada, host)));
+    learn(processes.handles(ada));
     learn(processes.hear_last_line(bob, 0, b"line", host));
     sim.command(ada, ());
     Ok(())

@@ -9,14 +9,14 @@ use crate::record::RecordKind;
 use seedbed_format::{EventId, Exit, Failure, NodeId, Signal};
 
 impl World {
-    /// Gives a node a signal: at once, when it resumes, or never if it is down.
+    /// Gives a node a signal: at once even if it is busy, when it resumes, or never if it is down.
     pub fn signal(&mut self, node: NodeId, id: EventId, signal: Signal) {
-        if self.nodes[node.index()].up
-            && !self.nodes.keep_if_paused(node, self.now(), || Waiting::Signal(id, signal))
-        {
+        if self.nodes.is_running(node) {
             self.nodes.note_signal(node);
             self.timeline.record(id, None, node, false, RecordKind::Signal(signal));
             self.start_turn(node, id, InputKind::Signal(signal));
+        } else {
+            self.nodes.keep_if_held(node, self.now(), || Waiting::Signal(id, signal));
         }
     }
 

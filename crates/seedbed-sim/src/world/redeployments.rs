@@ -77,11 +77,13 @@ impl World {
 
     /// The same at once, for a process that runs on. Its connections stay, and find that nothing gets through.
     pub fn roam(&mut self, node: NodeId, id: EventId, decided: bool, is_relied_on: bool) -> bool {
+        let former = self.routes.address(node).ip();
         if !self.nodes[node.index()].present || !self.take_new_address(node, is_relied_on) {
             return false;
         }
         self.impairments.forget_mappings(node);
-        self.nodes.note_roam(node);
+        let waiting = self.nodes.waiting_datagrams(node).map(|slot| self.network.flight(slot).id).collect();
+        self.nodes.note_roam(node, former, waiting);
         let change = MachineChange::Roamed(self.routes.address(node));
         self.timeline.record(id, None, node, decided, RecordKind::Machine(change));
         let news = Task::Stream(node, StreamTask::News(StreamNews::Interface));

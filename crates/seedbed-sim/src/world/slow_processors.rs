@@ -1,9 +1,9 @@
 //! Nodes whose work takes virtual time.
 //!
 //! A node with threads counts its own work, and a thread that has done enough is [stalled](super::stalls) for that long. What
-//! arrives meanwhile waits in its sockets. A plain node is paused after each datagram, and the world stands in for its socket.
+//! arrives meanwhile waits in its sockets. A plain node takes no input for a while after each datagram, and the world stands in for
+//! its socket.
 
-use super::nodes::Waiting;
 use super::nodes::stalled_thread::StalledThread;
 use super::state::World;
 use super::turns::{EffectIds, Handled, InputKind};
@@ -30,11 +30,8 @@ impl World {
             (self.turns.next_id(cause, Branch::Stall, None), self.turns.bytes().text(name).to_owned());
         let stored = self.timeline.log.bytes.store(name.as_bytes());
         self.timeline.record(id, Some(cause), node, false, RecordKind::Busy(time, Some(stored)));
-        self.keep_stalled(
-            node,
-            StalledThread { id, number, name, cause, effect_ids: EffectIds::default() },
-            time,
-        );
+        let (effect_ids, works_until) = (EffectIds::default(), Some(self.now() + time));
+        self.keep_stalled(node, StalledThread { id, number, name, cause, effect_ids, works_until }, time);
         self.record_gap(GAP);
     }
 
@@ -49,6 +46,7 @@ impl World {
             && self.network.flight(slot).datagram.tcp.is_none();
         if is_due {
             self.nodes.keep_busy(node, id, slowness.per_input, &mut self.timeline);
+            self.queue_overdue_commands(node);
             self.record_gap(GAP);
         }
         is_due
@@ -58,10 +56,7 @@ impl World {
     #[cold]
     pub(super) fn overflows_plain_socket(&self, slot: u32, node: NodeId) -> bool {
         let memory = |slot| memory_for(self.network.flight(slot).payload.len());
-        let waiting = self
-            .nodes
-            .waiting(node)
-            .map(|it| if let Waiting::Datagram(slot) = it { memory(*slot) } else { 0 });
+        let waiting = self.nodes.waiting_datagrams(node).map(memory);
         self.impairments.slowness(node).is_some()
             && !self.nodes.has_threads(node)
             && waiting.sum::<usize>() + memory(slot) > SOCKET_BUFFER

@@ -57,7 +57,8 @@ impl World {
         let [description, backtrace] =
             [&description, turns.bytes().get(backtrace)].map(|bytes| timeline.log.bytes.store(bytes));
         timeline.record(id, Some(cause), node, true, RecordKind::Stall { description, backtrace });
-        let thread = StalledThread { id, number, name, cause, effect_ids: EffectIds::default() };
+        let thread =
+            StalledThread { id, number, name, cause, effect_ids: EffectIds::default(), works_until: None };
         self.keep_stalled(node, thread, stall.duration);
     }
 
@@ -77,8 +78,13 @@ impl World {
     /// Lets a stalled thread carry on, unless its node has crashed since.
     pub(super) fn end_stall(&mut self, node: NodeId, id: EventId) {
         let Some(place) = self.nodes.stalled(node).iter().position(|thread| thread.id == id) else { return };
-        if self.nodes.keep_if_paused(node, self.now(), || Waiting::EndOfStall(id)) {
+        if self.nodes.keep_if_held(node, self.now(), || Waiting::EndOfStall(id)) {
             return;
+        }
+        let now = self.now();
+        if let Some(end) = self.nodes.stalled(node)[place].works_until.filter(|&end| end > now) {
+            // A pause has put it off.
+            return self.timeline.schedule(end, id, Task::EndStall(node));
         }
         let StalledThread { number, name, cause, effect_ids, .. } = self.nodes.stalled(node).remove(place);
         let name = self.timeline.log.bytes.store(name.as_bytes());

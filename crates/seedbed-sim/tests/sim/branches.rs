@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::fixture::*;
 use crate::replay::chatter;
 use seedbed_format::log::{Entry, What};
+use seedbed_format::schedule::Decision;
 use seedbed_format::{Branch, Choices, Ending, Schedule, Strategy};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Dice, Faults, Outcome, Sim};
@@ -90,4 +91,24 @@ fn declared_steps_that_a_schedule_lacks_are_taken_only_after_the_branch() {
     let (_, shrunk) = play_attempt(&attempt(1, Strategy::Plain, Choices::Recorded(schedule.clone())), script);
     let after = shrunk.iter().position(|it| matches!(it.what, What::Command(_))).unwrap();
     assert_eq!(commands(&branch(Strategy::Plain, script, &schedule, after as u64, 0).1), all[100..]);
+}
+
+#[test]
+fn a_branch_of_a_branch_replays_although_it_has_the_same_seed() {
+    let script: Script = |sim| chatter(sim, Faults::all());
+    for strategy in Strategy::ALL {
+        let whole = play_attempt(&attempt(1, strategy, Choices::Strategy), script).0;
+        for seed in 0..4 {
+            let first = branch(strategy, script, whole.schedule.as_ref().unwrap(), 5, seed).0;
+            let (second, log) = branch(strategy, script, &first.schedule.unwrap(), first.events / 2, seed);
+            let schedule = second.schedule.unwrap();
+            let mut ids = BTreeSet::new();
+            for decision in schedule.decisions.stream() {
+                if let Decision::Step(step) = decision {
+                    assert!(ids.insert(step.id), "{strategy} takes {step:?} twice");
+                }
+            }
+            assert!(play_attempt(&attempt(1, strategy, Choices::Recorded(schedule)), script).1 == log);
+        }
+    }
 }

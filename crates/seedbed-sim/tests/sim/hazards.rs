@@ -6,7 +6,8 @@ use seedbed_format::schedule::{Decision, Fate};
 use seedbed_format::{Choices, Conclusion, Strategy};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{
-    Damage, Faults, Forgery, Impairment, MachineChange, Nat, NatKind, NodeId, Outcome, Sim, event, packet,
+    Damage, Faults, Forgery, Impairment, MachineChange, Nat, NatKind, NodeId, Outcome, Packets, Sim, event,
+    packet,
 };
 use std::net::SocketAddr;
 
@@ -125,6 +126,55 @@ fn a_path_loses_only_what_exceeds_its_mtu_in_either_direction() {
     }
     assert_eq!(losses(exchange::<33>), []);
     assert_eq!(losses(exchange::<32>), [Loss::TooLarge; 2]);
+}
+
+/// Whether an IP packet of `SIZE` bytes gets from an interface of `FROM`, over a path of `PATH`, to an interface of `TO`.
+fn crosses<const SIZE: usize, const FROM: u16, const PATH: u16, const TO: u16>() -> bool {
+    let losses = losses(|sim| {
+        let (ada, bob) = pair(sim);
+        for (node, mtu) in [(ada, FROM), (bob, TO)].into_iter().filter(|&(_, mtu)| mtu != 1500) {
+            sim.impair(node, Impairment::InterfaceMtu(mtu));
+        }
+        sim.impair(bob, Impairment::Mtu(PATH));
+        sim.duplicate(Packets::any());
+        sim.command(ada, Command::Send(sim.view().address(bob), SIZE - 28));
+        sim.run_for(millis(1))?;
+        // What has left keeps its fragments.
+        sim.restore(ada);
+        sim.run_for(secs(1))
+    });
+    assert!(losses.is_empty() || losses == [Loss::TooLarge; 2], "{losses:?}");
+    losses.is_empty()
+}
+
+#[test]
+fn an_interface_limits_what_arrives() {
+    assert!(crosses::<1300, 1500, 9000, 1300>() && !crosses::<1301, 1500, 9000, 1300>());
+    assert!(crosses::<3000, 1500, 9000, 9000>() && !crosses::<3000, 1500, 9000, 1300>());
+    assert!(crosses::<3000, 9000, 9000, 9000>() && !crosses::<3000, 9000, 9000, 1500>());
+}
+
+#[test]
+fn a_path_and_a_receiver_meet_the_fragments_that_an_interface_makes() {
+    assert!(crosses::<1478, 1280, 1400, 1500>() && !crosses::<1478, 1420, 1400, 1500>());
+    // A fragment carries a multiple of eight bytes.
+    assert!(crosses::<3000, 1299, 9000, 1292>() && !crosses::<3000, 1299, 9000, 1291>());
+}
+
+#[test]
+fn a_datagram_can_be_spared_a_strategys_interface() {
+    fn pings<const IS_SPARED: bool>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (ada, bob) = pair(sim);
+        sim.allow(Faults::INTERFACE_MTU);
+        if IS_SPARED {
+            sim.spare(Packets::any(), Faults::INTERFACE_MTU);
+        }
+        (0..1000).try_for_each(|_| {
+            sim.command(ada, Command::Send(sim.view().address(bob), 1472));
+            sim.run_for(millis(500))
+        })
+    }
+    assert!(losses(pings::<true>).is_empty() && losses(pings::<false>).contains(&Loss::TooLarge));
 }
 
 /// Starts ada behind a NAT, with bob and cy outside it. She asks bob, and this returns the address that he sees.
@@ -352,4 +402,19 @@ fn an_upgrade_leaves_the_disk_of_a_node_that_is_down_alone() {
         sim.upgrade(ada);
         sim.wait(seedbed_sim::event!(Event::Booted { stored: Some(7), .. })).within(secs(1)).map(drop)
     });
+}
+
+#[test]
+fn a_roam_is_refused_if_the_rest_of_a_turn_has_sent_from_the_former_address() {
+    fn roams<const AFTER: u32>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (ada, bob) = pair(sim);
+        ask(sim, ada, bob);
+        for _ in 0..AFTER {
+            sim.wait(packet!(Answer).sent()).within(secs(1))?;
+        }
+        sim.roam(bob);
+        sim.run_for(secs(1))
+    }
+    assert_eq!(fails(roams::<1>).cause, "an action came too late for a call that follows it");
+    passes(roams::<3>);
 }

@@ -99,6 +99,38 @@ fn later_datagrams_wait_behind_a_queue_that_has_outlived_its_rate() {
 }
 
 #[test]
+fn a_queue_holds_as_many_bytes_when_its_rate_changes() {
+    fn change<const RATE: u64>(sim: &mut Sim<Puppet>) -> Outcome {
+        let [ada, bob, _] = trio(sim);
+        sim.impair(ada, Impairment::Uplink(NARROW));
+        (0..4).for_each(|_| send(sim, ada, bob));
+        sim.run_for(millis(150))?;
+        sim.impair(ada, Impairment::Uplink(Bottleneck { rate: RATE, ..NARROW }));
+        (0..2).for_each(|_| send(sim, ada, bob));
+        sim.run_for(secs(5))
+    }
+    // It then holds 2,500 bytes, so there is room for one more packet.
+    let with_last = |last| {
+        [(110, None), (150, Some(Loss::UplinkFull)), (210, None), (310, None), (410, None), (last, None)]
+    };
+    assert_eq!(ends(change::<1_000_000>), with_last(411));
+    assert_eq!(ends(change::<1000>), with_last(1410));
+}
+
+#[test]
+fn a_long_datagram_needs_room_for_all_its_fragments() {
+    let ends = ends(|sim| {
+        let [ada, bob, _] = trio(sim);
+        sim.impair(ada, Impairment::Uplink(NARROW));
+        for length in [60_000, 3972, 3972] {
+            sim.command(ada, Command::Send(sim.view().address(bob), length));
+        }
+        sim.run_for(secs(10))
+    });
+    assert_eq!(ends, [(0, Some(Loss::UplinkFull)), (0, Some(Loss::UplinkFull)), (410, None)]);
+}
+
+#[test]
 fn a_rate_of_zero_is_refused() {
     let failure = fails(|sim| {
         let [ada, ..] = trio(sim);

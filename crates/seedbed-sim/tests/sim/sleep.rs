@@ -43,3 +43,22 @@ fn a_crash_or_a_kill_ends_its_sleep() {
         Ok(())
     });
 }
+
+#[test]
+fn the_machine_of_a_killed_node_sleeps_too() {
+    let script: Script = |sim| {
+        let (ada, bob) = pair(sim);
+        sim.run_for(secs(1))?;
+        sim.kill(ada);
+        sim.suspend(ada);
+        ask(sim, bob, ada);
+        sim.run_for(secs(1))?;
+        sim.resume(ada);
+        sim.restart(ada);
+        ask(sim, bob, ada);
+        sim.wait(event!(Event::Got(3))).within(millis(200)).map(drop)
+    };
+    let (ending, log) = play_attempt(&attempt(1, Strategy::Plain, Choices::Strategy), script);
+    assert_eq!(ending.conclusion, seedbed_format::Conclusion::Passed);
+    assert!(log.iter().any(|entry| matches!(entry.what, What::Drop(_, Loss::Asleep))));
+}

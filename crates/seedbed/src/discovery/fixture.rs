@@ -310,6 +310,10 @@ impl Fixture {
         self.forge(peer, node).see(Observation::FalselyGreeted { node, peer })
     }
 
+    pub fn forge_part(&mut self, peer: NodeId, node: NodeId) -> &mut Fixture {
+        self.forge_as(peer, node, kind::Nodes).see(Observation::ForgedPart { node, peer })
+    }
+
     pub fn forge_as(&mut self, from: NodeId, to: NodeId, kind: seedbed_node::Kind) -> &mut Fixture {
         self.judge.history.disturbances.note_pair(from, to, OfPair::Forged, self.judge.history.now);
         self.judge.history.handle_forgery(from, to, kind);

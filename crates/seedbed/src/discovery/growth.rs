@@ -7,21 +7,32 @@ use std::time::Duration;
 
 pub(super) const PERIOD: Duration = secs(60);
 
-/// How many more timers a node may keep set than it did, beyond one for each new peer.
-const TIMERS_GROWTH: usize = 32;
+/// How many more timers, tasks or open files a node may have than it did, beyond those for new peers.
+pub(super) const COUNT_GROWTH: usize = 32;
+/// How many tasks and open files a new peer may take, as a connection each way does. It may also take one timer.
+const HANDLES_PER_PEER: usize = 4;
 
-/// What a node holds.
-#[derive(Clone, Copy)]
+pub(super) const MEMORY_GROWS: &str = "a node's memory keeps growing";
+
+/// What a node holds. What is not looked at stays zero.
+#[derive(Clone, Copy, Default)]
 pub(super) struct Holding {
     pub bytes: usize,
     pub timers: usize,
+    pub tasks: usize,
+    pub files: usize,
 }
 
 impl Holding {
     /// Makes `least` no more than this.
     pub fn lower(self, least: &mut Option<Holding>) {
-        let Holding { bytes, timers } = least.unwrap_or(self);
-        *least = Some(Holding { bytes: bytes.min(self.bytes), timers: timers.min(self.timers) });
+        let Holding { bytes, timers, tasks, files } = least.unwrap_or(self);
+        *least = Some(Holding {
+            bytes: bytes.min(self.bytes),
+            timers: timers.min(self.timers),
+            tasks: tasks.min(self.tasks),
+            files: files.min(self.files),
+        });
     }
 }
 
@@ -29,6 +40,7 @@ impl Holding {
 #[derive(Clone, Copy)]
 pub(super) struct Allowance {
     pub bytes: usize,
+    pub count: usize,
     pub new_peers: usize,
 }
 
@@ -48,18 +60,36 @@ impl From<Holding> for Growth {
 }
 
 impl Growth {
+    /// The most memory that it has held for a whole period.
+    pub fn most_bytes(&self) -> usize {
+        self.most_bytes
+    }
+
     /// Takes the least of another period. If the node has grown too much, gives the cause and the message.
     pub fn judge(&mut self, name: &str, now: Holding, allowed: Allowance) -> Option<(&'static str, String)> {
         self.largest_step =
             self.largest_step.max(now.bytes.saturating_sub(self.most_bytes).min(self.most_bytes));
         self.most_bytes = self.most_bytes.max(now.bytes);
-        if now.timers > self.first.timers + TIMERS_GROWTH + allowed.new_peers {
-            let message = format!("{name} keeps {} timers set, up from {}", now.timers, self.first.timers);
-            Some(("a node's timers pile up", message))
+        let counts = [
+            ("a node's timers pile up", "timers set", self.first.timers, now.timers, 1),
+            ("a node's tasks pile up", "tasks alive", self.first.tasks, now.tasks, HANDLES_PER_PEER),
+            (
+                "a node's open files pile up",
+                "files or sockets open",
+                self.first.files,
+                now.files,
+                HANDLES_PER_PEER,
+            ),
+        ];
+        let piled_up = counts.into_iter().find(|&(_, _, first, now, per_peer)| {
+            now.saturating_sub(first + per_peer * allowed.new_peers) > allowed.count
+        });
+        if let Some((cause, what, first, now, _)) = piled_up {
+            Some((cause, format!("{name} keeps {now} {what}, up from {first}")))
         } else if now.bytes.saturating_sub(self.first.bytes + self.largest_step) > allowed.bytes {
             let message =
                 format!("{name}'s memory has grown by more than {} bytes in the calm tail", allowed.bytes);
-            Some(("a node's memory keeps growing", message))
+            Some((MEMORY_GROWS, message))
         } else {
             None
         }

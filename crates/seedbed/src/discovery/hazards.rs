@@ -71,8 +71,12 @@ impl Hazards {
                     if let Some(member) = judge.history.member(node).filter(|member| member.may_lag) {
                         self.deceived_from.insert((node, canonical(source)), member.unpaused(seen.time));
                     }
-                    if is_false && judge.history.member(from).and(judge.history.member(node)).is_some() {
-                        judge.see(Observation::FalselyGreeted { node, peer: from });
+                    if judge.history.member(from).and(judge.history.member(node)).is_some() {
+                        if is_false {
+                            judge.see(Observation::FalselyGreeted { node, peer: from });
+                        } else if kind == kind::Nodes {
+                            judge.see(Observation::ForgedPart { node, peer: from });
+                        }
                     }
                     return false;
                 }

@@ -106,6 +106,11 @@ pub(super) enum Observation<'a> {
         to: NodeId,
         kind: OfPair,
     },
+    /// The node is about to handle a damaged or forged copy of a part that this peer sent, perhaps to another address.
+    ForgedPart {
+        node: NodeId,
+        peer: NodeId,
+    },
     /// The node is about to handle a handshake that this peer has signed wrongly.
     FalselyGreeted {
         node: NodeId,
@@ -179,6 +184,7 @@ impl Observation<'_> {
             | ReadLate { node, .. }
             | Muted { node, .. }
             | Sampled { node, .. }
+            | ForgedPart { node, .. }
             | FalselyGreeted { node, .. }
             | Commanded { node, .. }
             | Emitted { node, .. }

@@ -37,7 +37,16 @@ pub struct Config {
 struct Heartbeat {
     address: SocketAddr,
     booted: VirtualTime,
+    /// This orders one member's heartbeats. It tells nobody else their age, since a clock stands still in a sleep.
     at: VirtualTime,
+    /// How many rounds its holders have kept it for.
+    rounds: u32,
+}
+
+impl Heartbeat {
+    fn is_old(&self) -> bool {
+        self.rounds * ROUND >= EXPIRY
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,6 +64,8 @@ pub struct Gossip {
     open: BTreeSet<u32>,
     /// What only defects keep.
     first_heard: BTreeMap<String, Heartbeat>,
+    evicted: BTreeMap<String, VirtualTime>,
+    counts: BTreeMap<String, (VirtualTime, VirtualTime)>,
     asked_for: BTreeSet<String>,
     leaked: Vec<Vec<u8>>,
 }
@@ -69,9 +80,14 @@ impl Gossip {
     }
 
     fn gossip(&mut self, cx: &mut Context<Answer>) {
-        let (at, never_evicts) = (cx.now(), self.has("never-evicts"));
-        self.members.retain(|_, heartbeat| at < heartbeat.at + EXPIRY || never_evicts);
-        let own = Heartbeat { address: cx.address(), booted: self.booted, at };
+        let at = cx.now();
+        let keeps_all =
+            self.has("never-evicts") || (self.has("stops-evicting") && at > self.booted + secs(100));
+        self.members.values_mut().for_each(|heartbeat| heartbeat.rounds += 1);
+        let evicted = self.members.extract_if(.., |_, heartbeat| heartbeat.is_old() && !keeps_all);
+        self.evicted.extend(evicted.map(|(name, heartbeat)| (name, heartbeat.at)));
+        let at = if self.has("counts-from-its-boot") { VirtualTime::ZERO + (at - self.booted) } else { at };
+        let own = Heartbeat { address: cx.address(), booted: self.booted, at, rounds: 0 };
         self.members.insert(self.config.start.own.name.clone(), own);
 
         let members = Vec::from_iter(self.members.values().map(|heartbeat| heartbeat.address));
@@ -97,11 +113,27 @@ impl Gossip {
         if self.has("keeps-first-address") {
             heartbeat.address = first.address;
         }
+        let is_long_gone = self.evicted.get(&name).is_some_and(|&last| now > last + EXPIRY + secs(10));
         let is_refused = (self.has("refuses-later-boots") && heartbeat.booted != first.booted)
+            || (self.has("refuses-the-long-gone") && !self.members.contains_key(&name) && is_long_gone)
+            || (self.has("refuses-latecomers") && first.booted > self.booted + secs(100))
             || (self.has("deaf-after-restart") && self.has_restarted)
             || (self.has("tiny-table") && self.members.len() == 2 && !self.members.contains_key(&name));
+        if self.has("counts-from-its-boot") {
+            // It remembers a member's count until that has been silent for a while.
+            let (count, heard) = self.counts.entry(name.clone()).or_insert((heartbeat.at, now));
+            if heartbeat.at >= *count || now > *heard + EXPIRY + secs(5) {
+                *count = heartbeat.at;
+            }
+            if heartbeat.rounds == 0 {
+                *heard = now;
+            }
+            if heartbeat.at < *count {
+                return;
+            }
+        }
         let is_newer = self.members.get(&name).is_none_or(|known| known.at < heartbeat.at);
-        if is_newer && now < heartbeat.at + EXPIRY && !is_refused {
+        if is_newer && !heartbeat.is_old() && !is_refused {
             self.members.insert(name, heartbeat);
         }
     }
@@ -123,7 +155,7 @@ impl Node for Gossip {
         let (booted, has_restarted) = (cx.now(), cx.read("booted").is_some());
         cx.write("booted", &[]);
         cx.sync(0);
-        let (members, open, first_heard, asked_for, leaked) = Default::default();
+        let (members, open, first_heard, evicted, counts, asked_for, leaked) = Default::default();
         let mut node = Gossip {
             config: config.clone(),
             booted,
@@ -131,6 +163,8 @@ impl Node for Gossip {
             members,
             open,
             first_heard,
+            evicted,
+            counts,
             asked_for,
             leaked,
         };
@@ -141,11 +175,19 @@ impl Node for Gossip {
     fn on_command(&mut self, cx: &mut Context<Answer>, Lookup { ticket, target }: Lookup) {
         let known = self.members.get(&target.name).map(|heartbeat| heartbeat.address);
         let is_first_try = self.asked_for.insert(target.name);
+        if self.has("leaks-per-lookup") {
+            self.leaked.push(vec![1; 16 << 10]);
+        }
+        // This falls among the repeated lookups of a long run, far from any probe.
+        let is_blind = self.has("goes-blind-for-a-minute")
+            && (secs(420)..secs(480)).contains(&(cx.now() - VirtualTime::ZERO));
         match known {
-            _ if self.has("finds-nobody") || (self.has("misses-first-tries") && is_first_try) => {
+            _ if is_blind || self.has("finds-nobody") || (self.has("misses-first-tries") && is_first_try) => {
                 cx.emit(&Answer::new(ticket, []))
             }
-            _ if self.config.lists => cx.emit(&Answer::new(ticket, self.list())),
+            _ if self.config.lists || self.has("finds-everyone") => {
+                cx.emit(&Answer::new(ticket, self.list()))
+            }
             Some(address) if !self.has("never-evicts") => {
                 Self::send(cx, address, &Packet::Ping(ticket));
                 self.open.insert(ticket);

@@ -33,7 +33,11 @@ fn network(sim: &mut Sim<Blocking<Members>>, expiry: &str) -> Outcome {
     Network::read(sim)?.run(sim, Promises { settling: secs(8), ..Promises::LISTS }, configure)
 }
 
-#[seedbed::test(seeds = 8, params(nodes = 4, duration = "5s", shape = "gentle,full_tables", ..Network::parameters()))]
+#[seedbed::test(
+    seeds = 8,
+    sometimes_if_reached = ["`settles` has occasion to judge"],
+    params(nodes = 4, duration = "5s", shape = "gentle,full_tables", ..Network::parameters())
+)]
 fn a_program_lists_its_live_members(sim: &mut Sim<Blocking<Members>>) -> Outcome {
     network(sim, "5")
 }

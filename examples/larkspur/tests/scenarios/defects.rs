@@ -2,10 +2,11 @@
 //!
 //! A test stops at its first failing seed, and is green only once that failure has been replayed and shrunk.
 
-use crate::stock;
+use crate::{runner, stock};
 use larkspur::{Defect, Larkspur};
 use seedbed::discovery::Network;
 use seedbed::prelude::*;
+use seedbed_format::{Attempt, Choices, Conclusion, Run, Strategy};
 
 macro_rules! caught {
     ($($test:ident: $defect:literal => $check:literal,)*) => {$(
@@ -76,8 +77,21 @@ fn every_defect_has_a_test_that_expects_it_to_fail() {
     assert_eq!(names.find(|name| !tests.contains(&format!("{name:?} =>"))), None);
 }
 
-/// The rarest of them, with the size and the number of runs that `seedbed run` has by default.
-#[seedbed::test(seeds = 100, params(defect = "fetched-record-overwrites", ..Network::STOCK.parameters()), fails = "record-monotonic")]
+/// The rarest of them, at the size that `seedbed run` has by default.
+#[seedbed::test(seeds = 600, params(defect = "fetched-record-overwrites", ..Network::STOCK.parameters()), fails = "record-monotonic")]
 fn the_default_runs_race_a_fetch_with_a_newer_record(sim: &mut Sim<Larkspur>) -> Outcome {
     stock(sim)
+}
+
+/// At one run in 40, the default 100 runs catch it more than nine times in ten.
+#[test]
+fn one_default_run_in_forty_races_a_fetch_with_a_newer_record() {
+    let mut runner = runner();
+    let catches = (0..600).filter(|&seed| {
+        let parameters = [("defect".into(), "fetched-record-overwrites".into())].into();
+        let run = Run { scenario: "network".into(), parameters, strategy: Strategy::Guided, seed };
+        let ending = runner.attempt(&Attempt::new(run, Choices::Strategy), drop).unwrap();
+        matches!(ending.conclusion, Conclusion::Failed(all) if all.iter().any(|it| it.check == "record-monotonic"))
+    });
+    assert_eq!(catches.take(15).count(), 15);
 }

@@ -2,7 +2,7 @@
 
 use crate::{quiet, race};
 use larkspur::Larkspur;
-use seedbed::discovery::kind::{Challenge, Handshake, Opener};
+use seedbed::discovery::kind::{Challenge, Handshake, Opener, Pong};
 use seedbed::discovery::{Event, Kit};
 use seedbed::prelude::*;
 
@@ -84,5 +84,26 @@ fn a_request_takes_on_the_challenge_that_an_ended_one_drew(sim: &mut Sim<Larkspu
     let second = sim.ping(ada, bob);
 
     sim.wait(second.ok()).within(secs(1))?;
+    Ok(())
+}
+
+/// Packets under forgotten keys once drew handshakes that pushed out further keys, until a request had no attempt left.
+#[seedbed::test(seeds = 20, faults = [], params(defect = "none"))]
+fn an_answer_that_two_handshakes_overtake_is_still_read(sim: &mut Sim<Larkspur>) -> Outcome {
+    let node = quiet(sim)?;
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", node), sim.start("bob", node));
+    let slow = sim.hold(packet!(Pong).from(bob).first(1));
+    sim.drop(packet!(Pong));
+
+    let ping = sim.ping(ada, bob);
+    sim.wait(slow.caught(1)).within(secs(1))?;
+    for _ in 0..2 {
+        sim.restart(bob);
+        sim.ping(ada, bob);
+        sim.wait(event!(Event::HandshakeAccepted { .. }).on(bob)).within(millis(400))?;
+    }
+    sim.release(slow);
+    sim.wait(ping.ok()).within(millis(100))?;
     Ok(())
 }

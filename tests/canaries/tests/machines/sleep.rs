@@ -156,3 +156,41 @@ fn the_timers_of_tcp_stand_still(sim: &mut Sim<Blocking<Writer>>) -> Outcome {
     sim.resume(laptop);
     sim.wait(event!(1)).within(secs(3)).map(drop)
 }
+
+/// Has no threads. It reports its time when it boots, and a second later.
+struct Clock;
+
+impl Node for Clock {
+    type Config = ();
+    type Command = ();
+    type Event = u64;
+
+    fn boot((): &(), cx: &mut Context<u64>) -> Self {
+        cx.emit(&cx.now().elapsed().as_secs());
+        cx.set_timer(secs(1), 0);
+        Self
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<u64>, _: u64) {
+        cx.emit(&cx.now().elapsed().as_secs());
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<u64>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_command(&mut self, _: &mut Context<u64>, (): ()) {}
+}
+
+#[seedbed::test(seeds = 2)]
+fn each_process_of_a_plain_node_takes_its_time_from_the_calendar(sim: &mut Sim<Clock>) -> Outcome {
+    let ada = sim.start("ada", ());
+    for boot in [0, 101, 202] {
+        sim.wait(event!(time if *time == boot)).within(millis(1))?;
+        sim.suspend(ada);
+        sim.run_for(SLEEP)?;
+        sim.resume(ada);
+        sim.wait(event!(time if *time == boot + 1)).within(secs(1))?;
+        [Sim::kill, Sim::crash][sim.seed() as usize % 2](sim, ada);
+        sim.restart(ada);
+    }
+    Ok(())
+}

@@ -6,7 +6,9 @@ use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::rc::Rc;
 
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Bottleneck, Happening, Impairment, Link, Monitor, Review, Seen};
+use seedbed::{
+    Blocking, BlockingNode, Bottleneck, Happening, Impairment, Link, Links, Monitor, Place, Review, Seen,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,7 +40,7 @@ impl BlockingNode for Sender {
 
     fn main((): (), link: Link<Blocking<Self>>) {
         let (socket, listener) =
-            (UdpSocket::bind("0.0.0.0:9000").unwrap(), TcpListener::bind("0.0.0.0:9000").unwrap());
+            (UdpSocket::bind("0.0.0.0:9000").unwrap(), TcpListener::bind("[::]:9000").unwrap());
         std::thread::spawn(move || {
             for mut stream in listener.incoming().flatten() {
                 let mut bytes = Vec::new();
@@ -114,4 +116,68 @@ fn tcp_backs_off_and_still_uses_most_of_the_rate(sim: &mut Sim<Blocking<Sender>>
     let [sent, lost] = bytes.0.each_ref().map(Cell::get);
     sim.check("it is no faster than its link", sim.now().elapsed() > secs(20))?;
     sim.check("little is lost", lost * 10 < sent)
+}
+
+/// The queues hold from a quarter of what is under way in a round trip to most of it. Linux takes up to 12 s, or over 20 s
+/// if uneven latencies bunch its acknowledgements in front of the shortest queue.
+#[seedbed::test(seeds = 12)]
+fn tcp_fills_a_link_whose_queue_is_shorter_than_its_window(sim: &mut Sim<Blocking<Sender>>) -> Outcome {
+    const LENGTH: usize = 10_000_000;
+    let is_even = sim.seed() / 6 % 2 == 1;
+    if is_even {
+        sim.set_links(Links { latency: millis(60)..millis(60), ..Links::default() });
+    }
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    let link = Bottleneck { rate: 1_000_000, queue: 32_000 * (1 + sim.seed() as u32 / 2 % 3) };
+    match sim.seed() % 2 {
+        0 => sim.impair(ada, Impairment::Uplink(link)),
+        _ => sim.impair(bob, Impairment::Downlink(link)),
+    }
+    sim.command(ada, Job::Stream(sim.view().address(bob), LENGTH));
+    sim.wait(event!(Done::Reading(LENGTH))).within(secs(if is_even || link.queue > 32_000 {
+        14
+    } else {
+        20
+    }))?;
+    sim.measure("percent of the rate", 1000.0 / sim.now().elapsed().as_secs_f64());
+    Ok(())
+}
+
+#[seedbed::test(seeds = 8)]
+fn tcp_gets_through_a_link_without_a_queue_or_behind_a_nat(sim: &mut Sim<Blocking<Sender>>) -> Outcome {
+    const LENGTH: usize = 100_000;
+    let bob = sim.start("bob", ());
+    sim.set_place(if (sim.seed() / 4).is_multiple_of(2) { Place::Lan } else { Place::Home(0) });
+    let (ada, link) = (sim.start("ada", ()), Bottleneck { rate: 100_000, queue: 0 });
+    match sim.seed() % 2 {
+        0 => sim.impair(ada, Impairment::Uplink(link)),
+        _ => sim.impair(bob, Impairment::Downlink(link)),
+    }
+    let to =
+        if (sim.seed() / 2).is_multiple_of(2) { sim.view().address(bob) } else { sim.view().address_v6(bob) };
+    sim.command(ada, Job::Stream(to, LENGTH));
+    sim.wait(event!(Done::Reading(LENGTH))).within(secs(30)).map(drop)
+}
+
+/// Fails the run if a packet stays in a queue for longer than the longest fault.
+struct Stays;
+
+impl Monitor<Done> for Stays {
+    fn observe(&mut self, seen: &Seen<'_, Done>, _: &mut Review<'_>) {
+        if let Happening::Queued(.., stay) = seen.what {
+            assert!(stay.time <= secs(2), "{stay:?}");
+        }
+    }
+}
+
+#[seedbed::test(seeds = 100, faults = [narrow_link])]
+fn a_drawn_queue_drains_within_the_longest_fault_under_tcp(sim: &mut Sim<Blocking<Sender>>) -> Outcome {
+    const LENGTH: usize = 3_000_000;
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.monitor(Stays);
+    let whole = sim.watch(event!(Done::Reading(LENGTH)));
+    sim.command(ada, Job::Stream(sim.view().address(bob), LENGTH));
+    sim.run_for(secs(5))?;
+    sim.calm();
+    sim.wait(whole).within(secs(20)).map(drop)
 }

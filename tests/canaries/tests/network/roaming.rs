@@ -101,3 +101,57 @@ fn only_what_is_tied_to_the_former_address_stops_working(sim: &mut Sim<Blocking<
     sim.command(laptop, ());
     sim.wait(event!(Noticed::Echoes([true, false, false, true]))).within(secs(3)).map(drop)
 }
+
+/// Reports the port of each datagram. It has 9000 on its own address and 9001 on any, and sends from those at a command.
+struct Listener;
+
+impl BlockingNode for Listener {
+    type Config = ();
+    type Command = [SocketAddr; 2];
+    type Event = u16;
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let sockets = [link.address(), ([0; 4], 9001).into()].map(|at| UdpSocket::bind(at).unwrap());
+        let sockets = &*Box::leak(Box::new(sockets));
+        for socket in sockets {
+            thread::spawn(move || {
+                while let Ok((_, from)) = socket.recv_from(&mut [0]) {
+                    link.publish("peer", &from);
+                    link.emit(&socket.local_addr().unwrap().port());
+                }
+            });
+        }
+        loop {
+            for (socket, to) in sockets.iter().zip(link.blocking_command()) {
+                socket.send_to(&[0], to).unwrap();
+            }
+        }
+    }
+}
+
+#[seedbed::test(seeds = 8)]
+fn what_has_reached_a_paused_node_stays_in_its_sockets(sim: &mut Sim<Blocking<Listener>>) -> Outcome {
+    let place = [Place::Internet, Place::Home(0)][sim.seed() as usize % 2];
+    if sim.seed() % 4 > 1 {
+        sim.split_backlogs();
+    }
+    sim.set_place(Place::Internet);
+    let ada = sim.start("ada", ());
+    sim.set_place(place);
+    let bob = sim.start("bob", ());
+    let ports = |address: SocketAddr| [9000, 9001].map(|port| SocketAddr::new(address.ip(), port));
+    sim.command(bob, ports(sim.view().address(ada)));
+    sim.run_for(secs(1))?;
+    let first = ports(sim.view().published(ada, "peer").unwrap());
+
+    sim.pause(bob);
+    sim.command(ada, first);
+    for _ in 0..=sim.seed() / 4 {
+        sim.run_for(secs(1))?;
+        sim.roam(bob);
+    }
+    sim.resume(bob);
+    sim.wait(event!(9000).and(event!(9001))).within(millis(1))?;
+    sim.command(ada, first);
+    sim.never("the former address works", event!(_)).during(secs(1))
+}

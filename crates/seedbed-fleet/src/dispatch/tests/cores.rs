@@ -61,7 +61,7 @@ fn every_storm_of_a_busy_night_ends_within_a_minute_if_enough_machines_have_the_
 
 #[test]
 fn storms_go_without_cores_rather_than_end_the_night_late() {
-    for (machines, least) in [(&[(500, 1)][..], 0), (&[(499, 1), (1, 8)], 6), (&[(495, 1), (5, 8)], 30)] {
+    for (machines, least) in [(&[(500, 1)][..], 0), (&[(499, 1), (1, 8)], 6), (&[(495, 1), (5, 8)], 38)] {
         let mut fleet = fleet(machines);
         let sweep = fleet.submit(night());
         assert!(finish(&mut fleet, sweep, Duration::ZERO, machines) >= least);

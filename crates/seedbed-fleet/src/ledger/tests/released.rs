@@ -8,7 +8,7 @@ use std::fmt::Write;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use seedbed_format::{Digest, RunOutcome, Trace};
+use seedbed_format::{Digest, RunOutcome, Trace, Twin};
 use tempfile::TempDir;
 
 use super::cluster::soon;
@@ -20,7 +20,7 @@ use crate::ledger::*;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
-    for name in ["released-2", "released-1-then-2", "released-3", "released-4", "released-5"] {
+    for name in ["released-2", "released-1-then-2", "released-3", "released-4", "released-5", "released-6"] {
         let directory = TempDir::new().unwrap();
         let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
         let (cluster, expected) = text.split_once('\n').unwrap();
@@ -44,7 +44,7 @@ async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_released_backup_restores_whole() {
-    for name in ["released-2", "released-3", "released-4", "released-5"] {
+    for name in ["released-2", "released-3", "released-4", "released-5", "released-6"] {
         let directory = TempDir::new().unwrap();
         let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
         let expected = text.split_once('\n').unwrap().1.replace(" open ", " paused ");
@@ -62,7 +62,7 @@ async fn a_released_backup_restores_whole() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn coordinators_start_with_the_configuration_and_data_of_a_release() {
-    for name in ["released-3", "released-4", "released-5"] {
+    for name in ["released-3", "released-4", "released-5", "released-6"] {
         let directory = TempDir::new().unwrap();
         let files = unpack_released_cluster(name, directory.path());
         WorkerConfig::load(&files.worker()).unwrap();
@@ -77,6 +77,32 @@ async fn coordinators_start_with_the_configuration_and_data_of_a_release() {
             ledger.read(Position::default(), describe).await.unwrap().0,
             text.split_once('\n').unwrap().1
         );
+        ledger.shut_down().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_format_6_added_still_means_what_it_meant() {
+    let [upgraded, restored] = [(); 2].map(|()| TempDir::new().unwrap());
+    let restored_files = restore(&sample("released-6.backup"), restored.path(), &lone(), &Default::default());
+    for files in [unpack_released_cluster("released-6", upgraded.path()), restored_files.unwrap().files] {
+        let file = files.coordinator(1);
+        let ledger = lead(&CoordinatorConfig::load(&file).unwrap().0, &file).await;
+        let read = |view: &LedgerView| {
+            assert_eq!(view.evicted()?, ["retired".to_owned()].into());
+            let twins = view.sweeps()?.into_iter().find(|sweep| sweep.spec.against.is_some()).unwrap();
+            assert_eq!(twins.spec.against.unwrap().against.accepted[0].reason, "it was meant");
+            let saved = view.verdicts(twins.id, 0, usize::MAX)?;
+            let verdicts = Vec::from_iter(saved.iter().map(|saved| saved.verdict.unpack().unwrap()));
+            assert!(verdicts.iter().all(|it| !it.wall.is_zero() && it.counted_memory > 0));
+            assert!(verdicts.iter().all(|it| it.coverage.bytes.is_some()));
+            let differs =
+                |twin: &Twin| matches!(twin, Twin::Compared(twins) if !twins.differences.is_empty());
+            assert!(verdicts.iter().flat_map(|it| &it.twin).any(differs));
+            assert!(verdicts.iter().any(|it| matches!(it.twin, Some(Twin::NotCompared(_)))));
+            Ok(())
+        };
+        ledger.read(Position::default(), read).await.unwrap();
         ledger.shut_down().await;
     }
 }
@@ -166,8 +192,9 @@ fn describe(view: &LedgerView) -> Result<String, QueryError> {
             write!(text, " not_started={}", totals.not_started).unwrap();
         }
         text.push('\n');
-        let build = Pack::parse(view.file(spec.build_file)?).unwrap().unpack().unwrap();
-        assert_eq!(Digest::of(&build), spec.build);
+        for (build, file) in spec.builds() {
+            assert_eq!(Digest::of(&Pack::parse(view.file(file)?).unwrap().unpack().unwrap()), build);
+        }
         assert_eq!(view.unfinished(id, 0..plan.len(), usize::MAX)?.len() as u64, totals.unfinished_attempts);
         for (number, run) in (0..).map_while(|number| Some((number, plan.run(number)?))) {
             let Some(saved) = view.verdict(id, number)? else { continue };

@@ -238,7 +238,8 @@ impl<L: Launch> Sim<L> {
     /// Puts the node's machine to sleep until [`resume`](Self::resume), once any turn that is under way has ended.
     ///
     /// It is a [`pause`](Self::pause) in which whatever arrives is lost, and the monotonic clock and its timers stand still. The
-    /// boot clock and the calendar go on. A node that is paused or asleep carries on first, and the boot of one that is down waits.
+    /// boot clock and the calendar go on. A node that is paused or asleep carries on first. The boot of one that is down waits,
+    /// and its machine sleeps if it has power.
     #[track_caller]
     pub fn suspend(&mut self, node: NodeId) {
         note!(self, "suspend({node:?})");
@@ -247,7 +248,7 @@ impl<L: Launch> Sim<L> {
         self.act_between_turns(|world| world.resume_by_script(node));
         self.act(|world| match world.nodes.is_running(node) {
             true => world.nodes.suspend(node, id, None, &mut world.timeline),
-            false => world.pause_by_script(node, id),
+            false => world.suspend_while_down(node, id),
         });
     }
 

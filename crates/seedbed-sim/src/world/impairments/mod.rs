@@ -3,12 +3,15 @@
 //! Of a node's impairments of one kind, the scenario's latest is in force. A strategy's never lifts that, and can only lower
 //! an MTU further.
 
+mod fault_points;
 mod nat;
+mod sizes;
 
 use super::routes::Routes;
 use super::timeline::Timeline;
 use crate::dice::{Branch, follow};
 use crate::faults::Faults;
+use crate::flights::Flight;
 use crate::queue::{StreamTask, Task};
 use crate::record::RecordKind;
 use seedbed_format::bottleneck::{Bottleneck, Direction};
@@ -16,10 +19,9 @@ use seedbed_format::log::{Datagram, Loss};
 use seedbed_format::schedule::{Impairment, MachineChange, Nat, NatKind, SendError, Slowness};
 use seedbed_format::streams::StreamNews;
 use seedbed_format::{EventId, NodeId, VirtualTime};
-use seedbed_machine::{address, wire};
+use seedbed_machine::address;
 use seedbed_node::Misconduct;
 use std::collections::BTreeMap;
-use std::mem::discriminant;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -78,17 +80,6 @@ impl Machine {
         let nat = self.active.iter().rfind(|active| matches!(active.impairment, Impairment::Nat(_)));
         nat.is_some_and(|nat| nat.lasts == Lasts::Always)
     }
-
-    /// The lower of the scenario's MTU and a strategy's, unless the datagram is spared that.
-    fn mtu(&self, spared: Faults) -> Option<u32> {
-        let latest = |is_fault| {
-            self.active.iter().rev().find_map(|active| match active.impairment {
-                Impairment::Mtu(bytes) if active.lasts.is_fault() == is_fault => Some(u32::from(bytes)),
-                _ => None,
-            })
-        };
-        latest(false).into_iter().chain(latest(true).filter(|_| !spared.contains(Faults::MTU))).min()
-    }
 }
 
 /// It has an entry for each node up to the last that has ever been impaired.
@@ -111,8 +102,9 @@ impl Impairments {
     pub fn would_add(&self, node: NodeId, impairment: Impairment) -> bool {
         let own = self.machines.get(node.index()).into_iter().flat_map(|machine| machine.active.iter().rev());
         let mut own = own.filter(|active| !active.lasts.is_fault()).map(|active| active.impairment);
-        match (own.find(|own| discriminant(own) == discriminant(&impairment)), impairment) {
+        match (own.find(|own| own.is_like(impairment)), impairment) {
             (Some(Impairment::Mtu(own)), Impairment::Mtu(new)) => new < own,
+            (None, Impairment::FaultPoint(point)) => self.may_strategy_switch_on(node, point),
             (own, _) => own.is_none(),
         }
     }
@@ -127,6 +119,9 @@ impl Impairments {
         timeline: &mut Timeline,
     ) {
         self.machines.resize_with(self.machines.len().max(node.index() + 1), Machine::default);
+        if let (Impairment::FaultPoint(_), Lasts::WhileAllowed) = (impairment, lasts) {
+            self.end_lasting_point(node, timeline);
+        }
         let (machine, is_scripted) =
             (&mut self.machines[node.index()], matches!(lasts, Lasts::Always | Lasts::Scripted));
         let rank = |lasts: Lasts| match lasts {
@@ -136,7 +131,7 @@ impl Impairments {
             Lasts::Declared(_) => 3,
         };
         machine.active.retain(|old| {
-            discriminant(&old.impairment) != discriminant(&impairment)
+            !old.impairment.is_like(impairment)
                 || rank(old.lasts) != rank(lasts)
                 || matches!(lasts, Lasts::Declared(_))
         });
@@ -285,13 +280,6 @@ impl Impairments {
         self.machines.get(node.index())?.find(kind)
     }
 
-    /// The `fault_point!` that is true in the node, if one is.
-    #[inline]
-    pub fn fault_point(&self, node: NodeId) -> Option<seedbed_node::FaultPoint> {
-        let point = |impairment| if let Impairment::FaultPoint(it) = impairment { Some(it) } else { None };
-        self.machines.get(node.index())?.find(point)
-    }
-
     /// Takes a datagram out through its sender's NAT, if there is one, which gives it another source. It then
     /// returns the time at which the NAT forgets this datagram.
     pub fn translate_source(
@@ -328,27 +316,16 @@ impl Impairments {
         Some(sent + nat.timeout)
     }
 
-    #[inline]
-    fn check_size(&self, datagram: &Datagram, to: NodeId, spared: Faults) -> Result<(), Loss> {
-        let mut mtus =
-            [datagram.from, to].into_iter().filter_map(|node| self.machines.get(node.index())?.mtu(spared));
-        let headers = wire::udp_headers(datagram.destination);
-        if datagram.tcp.is_none() && mtus.any(|mtu| datagram.length + headers > mtu) {
-            Err(Loss::TooLarge)
-        } else {
-            Ok(())
-        }
-    }
-
     /// Decides whether a datagram that no router passes on gets through to its sender's neighbour `to`.
     pub fn admit_on_link(
         &self,
-        datagram: &Datagram,
+        flight: &Flight,
         to: NodeId,
         spared: Faults,
         routes: &Routes,
     ) -> Result<(), Loss> {
-        self.check_size(datagram, to, spared)?;
+        let datagram = &flight.datagram;
+        self.check_size(flight, to, spared)?;
         let has_nat = |node: NodeId| {
             self.machines.get(node.index()).is_some_and(|machine| machine.nat(spared).is_some())
         };
@@ -360,22 +337,22 @@ impl Impairments {
     #[inline]
     pub fn admit(
         &self,
-        datagram: &Datagram,
+        flight: &Flight,
         to: NodeId,
         spared: Faults,
         routes: &Routes,
         now: VirtualTime,
     ) -> Result<Option<u16>, Loss> {
-        let Datagram { from, source, destination, .. } = *datagram;
-        let (is_public, is_tcp) = (routes.is_of_a_nat(destination), datagram.tcp.is_some());
+        let Datagram { from, source, destination, tcp, .. } = flight.datagram;
+        let (is_public, is_tcp) = (routes.is_of_a_nat(destination), tcp.is_some());
         if from == to && !is_public {
             return Ok(None);
         }
         if address::is_link_local(source) || address::is_link_local(destination) {
             routes.share_a_link(from, to).then_some(()).ok_or(Loss::Unreachable)?;
-            return self.admit_on_link(datagram, to, spared, routes).map(|()| None);
+            return self.admit_on_link(flight, to, spared, routes).map(|()| None);
         }
-        self.check_size(datagram, to, spared)?;
+        self.check_size(flight, to, spared)?;
         // What is sent to the NAT's own address can only get in through it.
         let spared = if is_public { Faults::empty() } else { spared };
         match self.machines.get(to.index()).and_then(|machine| machine.nat(spared)) {

@@ -49,18 +49,20 @@ impl Network {
         self.enter(datagram, from, Direction::Up, impairments.bottleneck(from, Direction::Up), sent)
     }
 
-    /// Gives a flight that has just started the passage of its packet, and says whether it goes on.
+    /// Gives a flight that has just started the passage of its packet and its sender's MTU, and says whether it goes on.
     #[inline]
     pub(in crate::world) fn pass_uplink(
         &mut self,
         slot: u32,
         passage: Passage,
+        impairments: &Impairments,
         timeline: &mut Timeline,
     ) -> bool {
+        let flight = &mut self.flights[slot];
+        flight.sender_mtu = impairments.interface_mtu(flight.datagram.from);
         match passage {
             Passage::Free => {}
             Passage::Queued(stay) => {
-                let flight = &mut self.flights[slot];
                 flight.leaves = timeline.now() + stay.time;
                 let kind = RecordKind::Queue(slot, Direction::Up, stay);
                 timeline.record_datagram(flight, None, flight.datagram.from, false, kind);
@@ -124,10 +126,12 @@ impl Network {
             None => wire::udp_size(length, datagram.destination),
         };
         let stay = match bottleneck {
-            Some(bottleneck) => bottleneck.admit(bytes, now, free_at),
+            Some(link) => (self.queues.corrected(node, direction, link, now).admit(bytes, now, free_at))
+                .map(|stay| Stay { ahead: self.queues.bytes(node, direction, now), ..stay }),
             None => Some(Stay { ahead: 0, time: free_at - now + TICK }),
         };
-        stay.inspect(|stay| self.queues.fill_until(node, direction, now + stay.time))
+        let rate = bottleneck.map(|link| link.rate);
+        stay.inspect(|stay| self.queues.add(node, direction, rate, now, now + stay.time))
             .map_or(Passage::Full, Passage::Queued)
     }
 

@@ -49,7 +49,7 @@ impl Network {
             &payload,
         );
         self.flights[copy].is_copy = true;
-        self.flights[copy].leaves = self.flights[slot].leaves;
+        self.flights.leave_like(copy, slot);
         let ([from, to], forged) = (self.flights[slot].inner_ports, self.flights[copy].inner_ports);
         self.flights[copy].inner_ports = match forgery {
             Forgery::Damaged(_) => [from, to],

@@ -222,7 +222,7 @@ impl Network {
         self.flights[new].gate_copies = self.flights[slot].gate_copies;
         self.flights[new].handovers = self.flights[slot].handovers.take();
         self.flights[new].ready = self.flights[slot].ready;
-        self.flights[new].leaves = self.flights[slot].leaves;
+        self.flights.leave_like(new, slot);
         if datagram.tcp.is_some() {
             let carried = self.segments.unload(slot);
             self.segments.load(new, carried.segment, carried.is_head);

@@ -73,7 +73,7 @@ impl Network {
         let head = self.flights.add(follow(id, Branch::Forge, 0), datagram, whole.receiver, &segment.payload);
         self.segments.load(head, segment, true);
         self.flights[head].inner_ports = self.flights[slot].inner_ports;
-        self.flights[head].leaves = self.flights[slot].leaves;
+        self.flights.leave_like(head, slot);
         let kind = RecordKind::StreamFault(head, StreamFault::Split(at));
         timeline.record_datagram(&self.flights[head], Some(id), datagram.from, decided, kind);
 

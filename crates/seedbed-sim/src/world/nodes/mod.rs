@@ -10,6 +10,7 @@ pub(crate) mod table;
 mod timers;
 mod unfinished_lines;
 pub(super) mod waiting;
+mod work;
 
 pub(crate) use table::NodeTable;
 pub(super) use timers::Timer;

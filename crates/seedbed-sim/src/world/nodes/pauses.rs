@@ -11,7 +11,6 @@ use crate::world::turns::InterruptedTurn;
 use seedbed_format::{EventId, NodeId, Signal, VirtualTime};
 use seedbed_machine::port::Resumption;
 use std::collections::VecDeque;
-use std::time::Duration;
 
 impl NodeTable {
     /// How a node resumes from the fault with this id. An id is a hash, so half of all faults have each order. In a split
@@ -23,6 +22,7 @@ impl NodeTable {
 
     /// Pauses a running node until `end`, as a fault.
     pub fn pause(&mut self, node: NodeId, id: EventId, end: VirtualTime, timeline: &mut Timeline) {
+        self.interrupt_work(node, timeline);
         let resumption = follow(id, Branch::End, 0);
         self.states[node.index()].keep_status(&timeline.log);
         self.states[node.index()].pause = Some(resumption);
@@ -31,19 +31,14 @@ impl NodeTable {
         timeline.schedule(end, resumption, Task::Resume(node));
     }
 
-    /// Pauses a running node for the time that the input with this id takes on its slow processor.
-    pub fn keep_busy(&mut self, node: NodeId, input: EventId, time: Duration, timeline: &mut Timeline) {
-        let (state, id) = (&mut self.states[node.index()], follow(input, Branch::Stall, 0));
-        let (resumption, end) = (follow(id, Branch::End, 0), timeline.now() + time);
-        state.keep_status(&timeline.log);
-        (state.pause, state.resumption) = (Some(resumption), Some((Resumption::Unnoticed, end)));
-        timeline.record(id, Some(input), node, false, RecordKind::Busy(time, None));
-        timeline.schedule(end, resumption, Task::Resume(node));
-    }
-
     /// What waits for the node.
     pub fn waiting(&self, node: NodeId) -> impl Iterator<Item = &Waiting> {
         self.states[node.index()].waiting.iter().map(|(_, waiting)| waiting)
+    }
+
+    /// The slots of the datagrams among that.
+    pub fn waiting_datagrams(&self, node: NodeId) -> impl Iterator<Item = u32> {
+        self.waiting(node).filter_map(|it| if let Waiting::Datagram(slot) = *it { Some(slot) } else { None })
     }
 
     /// Stops a node until the scenario resumes or crashes it, even if it is down or a fault has paused it already.
@@ -55,6 +50,9 @@ impl NodeTable {
         turn: Option<Box<InterruptedTurn>>,
         timeline: &mut Timeline,
     ) {
+        if self.is_running(node) {
+            self.interrupt_work(node, timeline);
+        }
         let state = &mut self.states[node.index()];
         if let Some(turn) = turn {
             state.waiting.push_front((VirtualTime::ZERO, Waiting::RestOfTurn(turn)));
@@ -90,6 +88,7 @@ impl NodeTable {
             }
             self.resumed = Some(node);
             timeline.record(id, None, node, false, RecordKind::Resume);
+            self.continue_work(node, timeline);
         }
     }
 
@@ -114,19 +113,14 @@ impl NodeTable {
         self.states[node.index()].hears_resumptions = hears;
     }
 
-    /// Keeps the input for later if the node is paused, and says whether it did.
+    /// Keeps the input for later if the node is paused or busy, and says whether it did.
     #[inline]
-    pub fn keep_if_paused(
-        &mut self,
-        node: NodeId,
-        now: VirtualTime,
-        input: impl FnOnce() -> Waiting,
-    ) -> bool {
+    pub fn keep_if_held(&mut self, node: NodeId, now: VirtualTime, input: impl FnOnce() -> Waiting) -> bool {
         let state = &mut self.states[node.index()];
-        if state.pause.is_some() {
+        if state.is_held() {
             add(&mut state.waiting, now, input());
         }
-        state.pause.is_some()
+        state.is_held()
     }
 
     /// Sets a timer that fell due during the pause which split its turn. It takes its place among the inputs that waited.
@@ -173,19 +167,28 @@ impl NodeTable {
 
     /// The node that has just resumed, if anything still waits for it.
     pub fn next_to_catch_up(&self) -> Option<NodeId> {
-        self.resumed.filter(|&node| self.is_running(node) && !self[node.index()].waiting.is_empty())
+        self.resumed.filter(|&node| self.is_free(node) && !self[node.index()].waiting.is_empty())
     }
 
     /// Takes the first thing that waited for the node that has just resumed. A signal that `is_fatal` comes even before the
-    /// rest of its turn.
+    /// rest of its turn. Only signals reach a busy node. A plain node that `is_slow` reads a datagram only when nothing else
+    /// waits, since its real driver serves timers, syncs and commands between any two.
     #[inline]
-    pub fn pop_waiting(&mut self, is_fatal: impl Fn(NodeId, Signal) -> bool) -> Option<(NodeId, Waiting)> {
+    pub fn pop_waiting(
+        &mut self,
+        is_fatal: impl Fn(NodeId, Signal) -> bool,
+        is_slow: impl Fn(NodeId) -> bool,
+    ) -> Option<(NodeId, Waiting)> {
         let node = self.resumed.take().filter(|node| self.states[node.index()].pause.is_none())?;
+        let is_busy = self.states[node.index()].work.is_some();
+        let reads_last = is_slow(node) && !self.has_threads(node);
         let waiting = &mut self.states[node.index()].waiting;
         let is_end =
             |place: &usize| matches!(waiting[*place].1, Waiting::Signal(_, it) if is_fatal(node, it));
         let signals = waiting.partition_point(|&(came, _)| came < VirtualTime::NEVER)..waiting.len();
-        let (_, first) = waiting.remove(signals.into_iter().find(is_end).unwrap_or(0))?;
+        let goes_ahead = |place: &usize| !(reads_last && matches!(waiting[*place].1, Waiting::Datagram(_)));
+        let oldest = if is_busy { signals.start } else { (0..signals.start).find(goes_ahead).unwrap_or(0) };
+        let (_, first) = waiting.remove(signals.into_iter().find(is_end).unwrap_or(oldest))?;
         self.resumed = Some(node);
         Some((node, first))
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 impl NodeTable {
     /// Suspends a running node until `end`, as a fault. Without one, the scenario ends it.
     pub fn suspend(&mut self, node: NodeId, id: EventId, end: Option<VirtualTime>, timeline: &mut Timeline) {
+        self.interrupt_work(node, timeline);
         let (state, waking) = (&mut self.states[node.index()], follow(id, Branch::End, 0));
         timeline.record(id, None, node, end.is_some(), RecordKind::Machine(MachineChange::Suspended));
         state.keep_status(&timeline.log);
@@ -24,6 +25,11 @@ impl NodeTable {
         if let Some(end) = end {
             timeline.schedule(end, waking, Task::Resume(node));
         }
+    }
+
+    /// Notes that the machine of a node with no process has gone to sleep.
+    pub fn note_sleep(&mut self, node: NodeId, id: EventId, now: VirtualTime) {
+        self.states[node.index()].asleep = Some((now, id));
     }
 
     #[inline]

@@ -1,6 +1,6 @@
 //! A thread that a stall keeps from running.
 
-use seedbed_format::EventId;
+use seedbed_format::{EventId, VirtualTime};
 
 use crate::world::turns::EffectIds;
 
@@ -13,4 +13,6 @@ pub(crate) struct StalledThread {
     /// The event that its node was handling, and how far the numbering of that event's effects has come.
     pub(crate) cause: EventId,
     pub(crate) effect_ids: EffectIds,
+    /// If it is at work on a slow processor, when that ends.
+    pub(crate) works_until: Option<VirtualTime>,
 }

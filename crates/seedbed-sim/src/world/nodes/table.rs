@@ -1,7 +1,7 @@
 //! The state of each node.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use super::past::Status;
 use super::stalled_thread::StalledThread;
 use super::timers::{Timer, Timers};
 use super::waiting::Waiting;
+use super::work::Work;
 use crate::dice::{Branch, follow};
 use crate::log::Log;
 use crate::queue::{Due, Task};
@@ -40,12 +41,17 @@ pub(crate) struct NodeState {
     is_off: bool,
     /// Whether its address has ever changed with no restart.
     pub has_roamed: bool,
+    /// For each datagram that waited for it when it roamed, the address that it had reached.
+    reached: BTreeMap<EventId, IpAddr>,
     /// When its machine was suspended, and by which event, until it wakes.
     pub asleep: Option<(VirtualTime, EventId)>,
     /// For how long its machine has been suspended since it last started.
     pub slept: Duration,
     /// While it is paused, the id of the event that will resume it.
     pub pause: Option<EventId>,
+    /// When its latest pause began.
+    pub(super) paused_at: VirtualTime,
+    pub(super) work: Option<Work>,
     /// What its next turn is told, if it has been paused since its last.
     pub(super) resumption: Option<(seedbed_machine::port::Resumption, VirtualTime)>,
     /// Whether this boot gets a turn at the end of each pause.
@@ -76,7 +82,7 @@ pub(crate) struct NodeState {
     pub earliest_boot: VirtualTime,
     /// The time and id of its next boot. A queued boot with another id has been cancelled.
     next_boot: Option<(VirtualTime, EventId)>,
-    /// What it has still to do because of a pause, oldest first, each with the time at which it came.
+    /// What it has still to do because of a pause or its work, oldest first, each with the time at which it came.
     pub(super) waiting: VecDeque<(VirtualTime, Waiting)>,
     /// Its threads whose stalls have not ended.
     pub stalled: Vec<StalledThread>,
@@ -87,6 +93,12 @@ impl NodeState {
     #[inline]
     pub fn status(&self) -> Status {
         Status { is_up: self.up, is_paused: self.pause.is_some(), boots: self.boots, exit: self.exit }
+    }
+
+    /// Whether its inputs wait, since it is paused or is a busy plain node.
+    #[inline]
+    pub fn is_held(&self) -> bool {
+        self.pause.is_some() || self.work.is_some()
     }
 
     /// Whether the scenario has taken it down, by an action or by a declared step with no end.
@@ -173,7 +185,10 @@ impl NodeTable {
             asleep: None,
             slept: Duration::ZERO,
             has_roamed: false,
+            reached: BTreeMap::new(),
             pause: None,
+            paused_at: VirtualTime::ZERO,
+            work: None,
             resumption: None,
             hears_resumptions: false,
             paused_by_script: false,
@@ -201,6 +216,12 @@ impl NodeTable {
         self.get(node.index()).is_some_and(|node| node.up && node.pause.is_none())
     }
 
+    /// Whether it would also take an input at once.
+    #[inline]
+    pub fn is_free(&self, node: NodeId) -> bool {
+        self.get(node.index()).is_some_and(|node| node.up && !node.is_held())
+    }
+
     pub fn note_down_by_script(&mut self, node: NodeId) {
         let state = &mut self.states[node.index()];
         state.down_by_script = state.present;
@@ -210,8 +231,17 @@ impl NodeTable {
         self.states[node.index()].is_off = true;
     }
 
-    pub fn note_roam(&mut self, node: NodeId) {
-        self.states[node.index()].has_roamed = true;
+    /// Notes that the node has left the address `former`, while the datagrams with these ids wait for it.
+    pub fn note_roam(&mut self, node: NodeId, former: IpAddr, waiting: Vec<EventId>) {
+        let state = &mut self.states[node.index()];
+        state.has_roamed = true;
+        let reached = |id| (id, state.reached.get(&id).copied().unwrap_or(former));
+        state.reached = waiting.into_iter().map(reached).collect();
+    }
+
+    /// The address that a datagram had reached, if the node has roamed since.
+    pub fn former_address(&self, node: NodeId, datagram: EventId) -> Option<IpAddr> {
+        self[node.index()].reached.get(&datagram).copied()
     }
 
     pub fn note_declared_gone(&mut self, node: NodeId) {
@@ -281,7 +311,7 @@ impl NodeTable {
         let state = &mut self.states[node.index()];
         state.keep_status(&timeline.log);
         state.next_boot = None;
-        state.pause = None;
+        (state.pause, state.work) = (None, None);
         state.paused_by_script = false;
         // A step that takes the place of a strategy's outage keeps its node down as long as any other.
         if std::mem::take(&mut state.down_by_strategy) && decided {

@@ -1,4 +1,4 @@
-//! What waits for a paused node.
+//! What waits for a paused or busy node.
 
 use seedbed_format::streams::StreamNews;
 use seedbed_format::{EventId, Signal};
@@ -6,7 +6,7 @@ use seedbed_format::{EventId, Signal};
 use crate::queue::Due;
 use crate::world::turns::InterruptedTurn;
 
-/// Something that a node has still to do because it was paused.
+/// Something that a node has still to do because it was paused or busy.
 pub(crate) enum Waiting {
     RestOfTurn(Box<InterruptedTurn>),
     Datagram(u32),
@@ -21,6 +21,8 @@ pub(crate) enum Waiting {
         id: EventId,
         bytes: Vec<u8>,
     },
+    /// The turn of a command that the scheduler keeps, so that a crash does not lose it.
+    OverdueCommand(EventId),
     Signal(EventId, Signal),
     PortClosed(EventId),
     EndOfStall(EventId),

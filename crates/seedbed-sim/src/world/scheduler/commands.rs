@@ -94,6 +94,7 @@ impl World {
             let text = timeline.log.bytes.store(text.as_bytes());
             timeline.record(id, None, NO_NODE, true, RecordKind::Choice(text));
         }
+        self.queue_overdue_commands(node);
         self.give_overdue_command();
     }
 
@@ -119,21 +120,37 @@ impl World {
         }
     }
 
-    /// The place and node of the oldest command whose moment has come and whose node is running.
+    /// The place and node of the oldest command whose moment has come and whose node is free.
     #[inline]
     pub(in crate::world) fn next_overdue_command(&self) -> Option<(usize, NodeId)> {
         let nodes = self.scheduler.commands.overdue.iter().map(|&(node, _)| node);
-        nodes.enumerate().find(|&(_, node)| self.nodes.is_running(node))
+        nodes.enumerate().find(|&(_, node)| self.nodes.is_free(node))
     }
 
     /// Gives that command, and says whether there was one.
     #[inline]
     pub(in crate::world) fn give_overdue_command(&mut self) -> bool {
-        let Some((place, _)) = self.next_overdue_command() else { return false };
+        self.next_overdue_command().map(|(place, _)| self.give_command_at(place)).is_some()
+    }
+
+    /// Has the node's overdue commands wait their turn, if it is busy. With a backlog it may never be free.
+    pub(in crate::world) fn queue_overdue_commands(&mut self, node: NodeId) {
+        for &(_, id) in self.scheduler.commands.overdue.iter().filter(|(owner, _)| *owner == node) {
+            self.nodes.queue_command(node, id, self.timeline.now());
+        }
+    }
+
+    /// Gives one whose turn has come.
+    pub(in crate::world) fn give_queued_command(&mut self, node: NodeId, id: EventId) {
+        if let Some(place) = self.scheduler.commands.overdue.iter().position(|&it| it == (node, id)) {
+            self.give_command_at(place);
+        }
+    }
+
+    fn give_command_at(&mut self, place: usize) {
         let Commands { overdue, bytes, .. } = &mut self.scheduler.commands;
         let (node, id) = overdue.remove(place);
         let bytes = bytes.remove(&id).expect("a command is given once");
         self.give_command(node, id, id, &bytes, false);
-        true
     }
 }

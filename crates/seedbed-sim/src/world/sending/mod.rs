@@ -83,7 +83,7 @@ impl World {
         if !matches!(passage, Passage::Free) {
             self.record_queue();
         }
-        self.network.pass_uplink(slot, passage, &mut self.timeline)
+        self.network.pass_uplink(slot, passage, &self.impairments, &mut self.timeline)
     }
 
     /// If a send has just given a member a port of its home's NAT, makes it the receiver of what is on its way there.

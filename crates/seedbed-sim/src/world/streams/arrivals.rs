@@ -52,7 +52,7 @@ impl World {
         let handled = Handled { id, node, input: InputKind::Datagram(slot) };
         if !has_news {
             self.turns.open_without_effects(handled);
-        } else if !self.nodes.is_running(node) {
+        } else if !self.nodes.is_free(node) {
             self.network.end_flight(slot);
             self.give_stream_news(node, id, StreamNews::Arrival);
         } else if is_followed {

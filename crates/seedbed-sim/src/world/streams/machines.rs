@@ -52,7 +52,7 @@ impl World {
 
     /// Gives a node a turn in which it finds what has become of its connections, at once or when it resumes.
     pub(in crate::world) fn give_stream_news(&mut self, node: NodeId, id: EventId, news: StreamNews) {
-        if !self.nodes.keep_if_paused(node, self.now(), || Waiting::StreamNews(id, news)) {
+        if !self.nodes.keep_if_held(node, self.now(), || Waiting::StreamNews(id, news)) {
             self.timeline.record(id, None, node, false, RecordKind::StreamNews(news));
             self.start_turn(node, id, InputKind::StreamNews);
         }

@@ -6,9 +6,12 @@ use crate::record::{LogRecord, RecordKind};
 use crate::world::sending::Departure;
 use crate::world::state::World;
 use crate::{Datagram, Faults, Loss};
+use seedbed_format::bottleneck::Direction;
 use seedbed_format::streams::TcpHeader;
 use seedbed_format::{EventId, Label, NodeId};
 use seedbed_machine::streams::{Ends, Segment, SegmentKind, StackCall};
+use seedbed_machine::wire::FRAME;
+use seedbed_node::millis;
 
 impl World {
     /// Lets a machine's stack take `cause`, and queues what it sends. Says whether the node has more to learn than before.
@@ -72,7 +75,17 @@ impl World {
         };
         let is_stranded =
             self.nodes[node.index()].has_roamed && !self.routes.leads_to(segment.ends.local, node);
-        let Departure { datagram, receiver, inner_ports, expires, .. } = self.address_segment(node, &segment);
+        let Departure { mut datagram, receiver, inner_ports, expires, .. } =
+            self.address_segment(node, &segment);
+        if self.impairments.are_any() {
+            let length = self.segment_max(node, receiver, segment.has_met_full_queue);
+            if let Some(mut rest) = segment.split_off(length) {
+                let id = follow(id, Branch::Forge, length as u64);
+                rest.repeats = rest.repeats.and(Some(id));
+                self.streams.leaving.push_front(Leaving { node, id, cause, event, segment: rest });
+            }
+            (datagram.length, segment.has_met_full_queue) = (segment.payload.len() as u32, false);
+        }
         if segment.is_forced && datagram.to.is_none() {
             let has_it =
                 |&member: &NodeId| self.turns.processes.is_reset_by(member, &segment, datagram.source.ip());
@@ -108,6 +121,19 @@ impl World {
             self.count_datagram(node, datagram.length as usize);
         }
         true
+    }
+
+    /// The most bytes that may leave as one segment. A narrow link passes frames one by one, and each is acknowledged or lost
+    /// by itself. As on Linux, those of a millisecond go together, if they are a small part of the queue.
+    ///
+    /// What a full queue has lost goes frame by frame, since a NAT may hide whose queue that was.
+    fn segment_max(&self, from: NodeId, to: Option<NodeId>, has_met_full_queue: bool) -> usize {
+        let links = [(Some(from), Direction::Up), (to, Direction::Down)];
+        let links =
+            links.into_iter().filter_map(|(node, direction)| self.impairments.bottleneck(node?, direction));
+        let bytes = links.map(|link| link.bytes_in(millis(1)).min(link.queue / 8));
+        let least = bytes.chain(has_met_full_queue.then_some(0)).min();
+        least.map_or(usize::MAX, |bytes| (bytes as usize / FRAME).max(1) * FRAME)
     }
 
     /// Takes a segment out through its sender's NAT.

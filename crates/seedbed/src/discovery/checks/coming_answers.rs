@@ -161,6 +161,12 @@ impl ComingAnswers {
         self.to(node).retain(|coming| coming.peer != peer);
     }
 
+    /// Stops following a peer's answers to each request that has several, since a part of any may have arrived unseen.
+    pub fn forget_rivals(&mut self, node: NodeId, peer: NodeId, history: &History) {
+        let has_several = |request| history[node].request(request).is_some_and(|it| it.answers.len() > 1);
+        self.to(node).retain(|coming| coming.peer != peer || !has_several(coming.request));
+    }
+
     pub fn forget_all(&mut self, node: NodeId) {
         self.to(node).clear();
     }

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, PeerTag, Record, RecordTag};
 
@@ -37,7 +38,8 @@ pub(crate) struct Records {
     readers: Vec<Reader>,
     /// The ids that nodes which are not ours have made up, and when.
     invented: FxHashMap<PeerTag, VirtualTime>,
-    /// Those that can have a session at each address: one in their records, or one of their inventor.
+    invented_by_node: FxHashMap<NodeId, FxHashSet<PeerTag>>,
+    /// Those that can have a session at each address: one in their records, or one that their inventor has sent from.
     invented_by_address: FxHashMap<SocketAddr, FxHashSet<PeerTag>>,
     /// Whether some record gives no address of IPv4.
     pub(super) are_uneven: bool,
@@ -100,17 +102,20 @@ impl Records {
         self.of_bootnodes.extend(version.map(|version| (record.content, version)));
     }
 
-    pub(super) fn invent(
-        &mut self,
-        record: &Record,
-        inventor: impl Iterator<Item = SocketAddr>,
-        now: VirtualTime,
-    ) {
-        for addr in inventor.chain(self.read(record).addresses()) {
+    pub(super) fn invent(&mut self, record: &Record, inventor: NodeId, now: VirtualTime) {
+        self.invented_by_node.entry(inventor).or_default().insert(record.id.tag());
+        for addr in self.read(record).addresses() {
             self.invented_by_address.entry(addr).or_default().insert(record.id.tag());
         }
         self.invented.entry(record.id.tag()).or_insert(now);
         self.note(record);
+    }
+
+    /// Notes that a node's datagram has come from this address, as may then any id that it has made up.
+    pub(super) fn note_source(&mut self, sender: NodeId, source: SocketAddr) {
+        if let Some(ids) = self.invented_by_node.get(&sender) {
+            self.invented_by_address.entry(source).or_default().extend(ids);
+        }
     }
 
     pub(super) fn invented_ids_at(&self, addr: SocketAddr) -> usize {

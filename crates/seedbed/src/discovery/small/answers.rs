@@ -1,10 +1,11 @@
-//! `live-node-found`, `node-rejoins` and `dead-node-dropped`: an answer in a settled network agrees with the truth.
+//! `live-node-found`, `node-rejoins`, `dead-node-dropped` and `answer-true`: an answer in a settled network agrees with the truth.
 
 use super::checks::{Check, Judgement};
 use super::promises::{Answers, Promises};
 use super::truth::{Machine, Truth};
 use rustc_hash::FxHashSet;
 use seedbed_format::NodeId;
+use seedbed_sim::View;
 use std::net::SocketAddr;
 
 /// An answer, beside what is true as it is given.
@@ -13,6 +14,7 @@ pub(super) struct GivenAnswer<'a> {
     pub target: NodeId,
     pub addresses: &'a [SocketAddr],
     pub truth: &'a Truth,
+    pub view: View<'a>,
 }
 
 impl GivenAnswer<'_> {
@@ -34,9 +36,14 @@ impl GivenAnswer<'_> {
             Answers::Target => self.must_not_find_dead(judgement),
             Answers::Members => self.must_list_only_live(judgement),
         }
+        judgement.exercise(Check::AnswerTrue);
+        match promises.answers {
+            Answers::Target => self.must_be_of_target(judgement),
+            Answers::Members => self.must_be_of_nodes(judgement),
+        }
     }
 
-    /// The live nodes that it should hold, and whether it has each one's present address.
+    /// The live nodes that it should hold, and whether it has a present address of each.
     fn wanted(&self, answers: Answers) -> impl Iterator<Item = (NodeId, &Machine, bool)> {
         let given = FxHashSet::from_iter(self.addresses.iter().copied());
         let asked_for = match answers {
@@ -44,7 +51,7 @@ impl GivenAnswer<'_> {
             Answers::Members => self.truth.machines.range(..),
         };
         let live = asked_for.filter(|&(&peer, its)| its.is_up && peer != self.node);
-        live.map(move |(&peer, its)| (peer, its, given.contains(&its.address)))
+        live.map(move |(&peer, its)| (peer, its, its.addresses().any(|it| given.contains(&it))))
     }
 
     fn asked(&self) -> &Machine {
@@ -92,20 +99,42 @@ impl GivenAnswer<'_> {
         for &address in self.addresses {
             match self.truth.owner(address) {
                 Some((peer, dead)) if !dead.is_up => self.holds_dead(peer, dead, address, judgement),
-                Some((peer, moved)) if moved.address != address => {
+                Some((peer, moved)) if moved.addresses().all(|it| it != address) => {
                     let cause = "an answer holds an address that its node has left";
                     judgement.fail(Check::DeadNodeDropped, cause, &[self.node, peer], || {
                         format!("{asked} still lists {address}, which {} has left", moved.name)
                     });
                 }
-                Some(_) => {}
-                None => {
-                    let cause = "an answer holds an address that no node has had";
-                    judgement.fail(Check::DeadNodeDropped, cause, &[self.node], || {
-                        format!("{asked} lists {address}, where no node has ever been")
-                    });
-                }
+                _ => {}
             }
+        }
+    }
+
+    fn must_be_of_nodes(&self, judgement: &mut Judgement) {
+        if let Some(address) = self.addresses.iter().find(|&&it| self.truth.owner(it).is_none()) {
+            let cause = "an answer holds an address that no node has had";
+            judgement.fail(Check::AnswerTrue, cause, &[self.node], || {
+                format!("{} lists {address}, where no node has ever been", self.asked().name)
+            });
+        }
+    }
+
+    /// A directory may keep a node's former addresses, its other ports, and those from which its NAT has sent.
+    fn must_be_of_target(&self, judgement: &mut Judgement) {
+        let (target, view) = (self.target, self.view);
+        let is_its = |address: SocketAddr| {
+            self.truth.machines.get(&target).is_some_and(|its| its.ips.contains(&address.ip()))
+                || [view.node_at_udp(address), view.node_at_tcp(address)].contains(&Some(target))
+        };
+        if let Some(address) = self.addresses.iter().find(|&&it| !is_its(it)) {
+            let cause = "an answer holds an address that its target has never had";
+            judgement.fail(Check::AnswerTrue, cause, &[self.node, target], || {
+                format!(
+                    "{} has {} at {address}, where that has never been",
+                    self.asked().name,
+                    view.name(target)
+                )
+            });
         }
     }
 

@@ -8,6 +8,7 @@ pub(super) enum Check {
     LiveNodeFound,
     NodeRejoins,
     DeadNodeDropped,
+    AnswerTrue,
     Settles,
 }
 
@@ -18,6 +19,7 @@ impl Check {
             Check::LiveNodeFound => "live-node-found",
             Check::NodeRejoins => "node-rejoins",
             Check::DeadNodeDropped => "dead-node-dropped",
+            Check::AnswerTrue => "answer-true",
             Check::Settles => "settles",
         }
     }

@@ -6,13 +6,14 @@
 
 mod answers;
 mod checks;
-mod idling;
 mod messages;
 mod monitor;
 mod network;
+mod outage;
 mod probes;
 mod promises;
 mod prompts;
+mod spell;
 mod truth;
 
 pub use messages::{Answer, Lookup, Peer, Start};

@@ -3,20 +3,19 @@
 //! Its faults, sizes and shapes are those of the [stock scenario](discovery::Network). As there, every node and every
 //! step is declared, so the shrinker may remove any of them.
 
-use super::checks::Check;
-use super::messages::{Answer, Lookup, Start};
+use super::messages::{Answer, Lookup, Peer, Start};
 use super::monitor::{Judge, SmallMonitor};
-use super::probes::probe;
+use super::outage;
+use super::probes::{idle, probe, repeat, settle};
 use super::promises::{Answers, Promises};
 use super::prompts::{self, LookupPrompter};
-use crate::discovery::checks::SAMPLE_INTERVAL;
-use crate::discovery::growth::PERIOD;
 use crate::discovery::workload::{Progress, WorkloadGenerator, Zipf};
 use crate::discovery::{self, Identities, Shape, Traits};
 use seedbed_node::{VirtualTime, secs};
 use seedbed_sim::{Action, Faults, Launch, NodeId, Outcome, Parameter, Place, Sim};
 use std::cell::RefCell;
 use std::fmt::Debug;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -55,13 +54,15 @@ const TRAITS: Traits = Traits::SOME_FAULTS
     .union(Traits::LONG)
     .union(Traits::FULL_TABLES);
 
-/// The most nodes with which a seed draws the shape `long`. A leak needs no crowd.
-const LONG_NODES_MAX: u32 = 50;
-/// How many periods a long run is idle for. Growth is judged from the end of the first.
-const IDLE_PERIODS: u32 = 4;
+/// With more nodes than this, only one seed in sixteen draws the shape `long`: the one with these traits.
+const CROWD: u32 = 50;
+const LONG_IN_A_CROWD: Traits = Traits::GENTLE.union(Traits::LONG);
+/// With fewer nodes, none can be spared to join late.
+const NODES_FOR_A_LATECOMER: u32 = 5;
 
 /// The small kit's scenario. Nodes join and look each other up under churn and faults. Then the faults end, the network
-/// has its time to settle, and every live node is probed.
+/// has its time to settle, and every live node is probed. A long run goes on to look for leaks, between two outages
+/// that outlast that time.
 ///
 /// ```
 /// # use seedbed::discovery::small::{Answer, Lookup, Network, Promises, Start};
@@ -156,7 +157,8 @@ impl Network {
         let network = self.stock.shaped(traits, sim.dice("shape"));
         let (begin, answers) = (sim.now(), promises.answers);
         let faults_end = begin + network.duration + sim.longest_fault();
-        let judge = Rc::new(RefCell::new(Judge::new(promises, faults_end, traits.contains(Traits::LONG))));
+        let is_long = traits.contains(Traits::LONG);
+        let judge = Rc::new(RefCell::new(Judge::new(promises, faults_end, is_long)));
         sim.set_default_place(Place::Internet);
         // Its own shapes decide how rough a run is.
         sim.set_dial(seedbed_sim::Dial::FULL);
@@ -167,7 +169,16 @@ impl Network {
         sim.allow(if answers == Answers::Target { network.faults } else { network.faults - Faults::PROMPT });
         sim.allow_any_workload();
 
-        let nodes = declare_nodes(sim, &network, configure);
+        let mut joiner = Joiner { identities: prompter.identities, bootnodes: Vec::new(), configure };
+        let has_latecomer =
+            is_long && network.churn > 0 && network.nodes >= NODES_FOR_A_LATECOMER.max(network.bootnodes + 1);
+        let dice = sim.dice("joins");
+        let nodes = Vec::from_iter((0..network.nodes - u32::from(has_latecomer)).map(|index| {
+            let (is_bootnode, wait) =
+                (index < network.bootnodes, network.wait_to_join(dice.fork(index.into()), network.duration));
+            let start = begin + wait * u32::from(!is_bootnode);
+            (joiner.declare(sim, start, is_bootnode), start)
+        }));
         judge.borrow_mut().truth.first_bootnode = nodes
             .iter()
             .take(network.bootnodes as usize)
@@ -177,56 +188,62 @@ impl Network {
         sim.run_for(network.duration / if traits.contains(Traits::GENTLE) { 4 } else { 1 })?;
         sim.calm();
 
-        // A fault that ends late moves the time of settling.
-        for _ in 0..2 {
-            let settled = judge.borrow().settled();
-            sim.run_until(settled)?;
-        }
+        settle(sim, &judge)?;
         probe(sim, &judge, &prompter)?;
-        if traits.contains(Traits::LONG) {
-            sim.run_for(IDLE_PERIODS * PERIOD + 2 * SAMPLE_INTERVAL)?;
-            judge.borrow_mut().is_sampling = false;
+        if is_long {
+            let ids = Vec::from_iter(nodes.iter().map(|it| it.0));
+            let mut go_through_outage = |sim: &mut Sim<L>, number: u64, has_latecomer: bool| {
+                let end = outage::declare(sim, &network, &ids, promises.settling, number);
+                judge.borrow_mut().truth.disturb(end);
+                if has_latecomer {
+                    joiner.declare(sim, end, false);
+                }
+                // These are not judged. Some protocols give up on a node only when they need it.
+                probe(sim, &judge, &prompter)?;
+                settle(sim, &judge)?;
+                probe(sim, &judge, &prompter)
+            };
+            // A bug that needs no old network is met here, where it is cheap to shrink.
+            go_through_outage(sim, 0, false)?;
+            idle(sim, &judge)?;
+            repeat(sim, &judge, &prompter)?;
+            judge.borrow_mut().sample_under(None);
             probe(sim, &judge, &prompter)?;
+            go_through_outage(sim, 1, has_latecomer)?;
         }
-        let judge = &mut *judge.borrow_mut();
-        let machines = || judge.truth.machines.values();
-        let occasions = [
-            (Check::LookupEndsOnce, true),
-            (Check::LiveNodeFound, true),
-            (Check::NodeRejoins, machines().any(|it| it.is_up && it.has_restarted)),
-            (Check::DeadNodeDropped, promises.drops_dead && machines().any(|it| !it.is_up)),
-            (Check::Settles, traits.contains(Traits::LONG)),
-        ];
-        judge.demanded =
-            occasions.into_iter().filter_map(|(check, is_due)| is_due.then_some(check)).collect();
+        judge.borrow_mut().is_over = true;
         Ok(())
     }
 
     fn traits(&self, seed: u64) -> Traits {
         let discovery::Network { shape, nodes, .. } = self.stock;
-        let is_crowd = shape == Shape::Any && nodes > LONG_NODES_MAX;
-        shape.traits(seed, nodes) & if is_crowd { TRAITS - Traits::LONG } else { TRAITS }
+        let traits = shape.traits(seed, nodes) & TRAITS;
+        let is_too_dear = shape == Shape::Any && nodes > CROWD && traits != LONG_IN_A_CROWD;
+        if is_too_dear { traits - Traits::LONG } else { traits }
     }
 }
 
-/// Gives each node and the time of its first boot, whether or not the schedule leaves it out.
-fn declare_nodes<L: Launch>(
-    sim: &mut Sim<L>,
-    network: &discovery::Network,
-    configure: impl Fn(Start) -> L::Config,
-) -> Vec<(NodeId, VirtualTime)> {
-    let (identities, dice, mut bootnodes) = (Identities::of(sim), sim.dice("joins"), Vec::new());
-    let declare = |index: u32| {
-        let (node, is_bootnode) = (sim.next_node(), index < network.bootnodes);
-        let wait = network.wait_to_join(dice.fork(index.into()), network.duration);
-        let (own, start) = (prompts::peer(identities, node), sim.now() + wait * u32::from(!is_bootnode));
-        let config = || configure(Start { own: own.clone(), bootnodes: bootnodes.clone() });
+/// Declares the nodes, and tells each of the bootnodes before it.
+struct Joiner<F> {
+    identities: Identities,
+    bootnodes: Vec<(Peer, SocketAddr)>,
+    configure: F,
+}
+
+impl<F> Joiner<F> {
+    /// Gives the node, whether or not the schedule leaves it out.
+    fn declare<L: Launch>(&mut self, sim: &mut Sim<L>, start: VirtualTime, is_bootnode: bool) -> NodeId
+    where
+        F: Fn(Start) -> L::Config,
+    {
+        let node = sim.next_node();
+        let own = prompts::peer(self.identities, node);
+        let config = || (self.configure)(Start { own: own.clone(), bootnodes: self.bootnodes.clone() });
         if sim.background(&own.name, config, start).is_some() && is_bootnode {
-            bootnodes.push((own, sim.view().address(node)));
+            self.bootnodes.push((own, sim.view().address(node)));
         }
-        (node, start)
-    };
-    (0..network.nodes).map(declare).collect()
+        node
+    }
 }
 
 /// Declares the churn, the restarts, the partitions and the lookups that go on meanwhile.

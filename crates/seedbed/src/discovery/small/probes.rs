@@ -4,6 +4,9 @@ use super::messages::Lookup;
 use super::monitor::{Judge, Miss};
 use super::promises::Answers;
 use super::prompts::{self, LookupPrompter};
+use super::spell::{Load, PERIODS};
+use crate::discovery::checks::SAMPLE_INTERVAL;
+use crate::discovery::growth::PERIOD;
 use seedbed_node::secs;
 use seedbed_sim::{Dice, Launch, NodeId, Outcome, Sim};
 use std::cell::RefCell;
@@ -13,6 +16,18 @@ use std::time::Duration;
 const ROUND: Duration = secs(10);
 /// How many probes even the smallest network gets.
 const PROBES_LEAST: usize = 16;
+/// How many nodes are looked up again and again.
+const REPEATED: usize = 4;
+
+/// Gives the network its time to settle.
+pub(super) fn settle<L: Launch>(sim: &mut Sim<L>, judge: &RefCell<Judge>) -> Outcome {
+    // That time moves with a fault that ends late, then with a node that ends by itself, and then with its next boot.
+    for _ in 0..4 {
+        let settled = judge.borrow().settled();
+        sim.run_until(settled)?;
+    }
+    Ok(())
+}
 
 /// Has each live node look up another, and be looked up, as is each dead one. Returns when no lookup is open or to be repeated.
 pub(super) fn probe<L: Launch<Command = Lookup>>(
@@ -28,9 +43,7 @@ pub(super) fn probe<L: Launch<Command = Lookup>>(
     }
     sim.run_for(ROUND)?;
     loop {
-        while judge.borrow().is_waiting() {
-            sim.run_for(secs(1))?;
-        }
+        wait_for_answers(sim, judge)?;
         let misses = std::mem::take(&mut judge.borrow_mut().misses);
         if misses.is_empty() {
             return Ok(());
@@ -47,6 +60,56 @@ pub(super) fn probe<L: Launch<Command = Lookup>>(
             }
         }
     }
+}
+
+/// Leaves the nodes alone for a spell.
+pub(super) fn idle<L: Launch>(sim: &mut Sim<L>, judge: &RefCell<Judge>) -> Outcome {
+    sim.run_for(PERIODS * PERIOD + 2 * SAMPLE_INTERVAL)?;
+    while judge.borrow().is_in_doubt() {
+        sim.run_for(SAMPLE_INTERVAL)?;
+    }
+    Ok(())
+}
+
+/// Has one node look up the same few others, dead or alive, one after another for a spell. One round comes first, to
+/// fill any cache, so what grows after that is left behind by each lookup.
+pub(super) fn repeat<L: Launch<Command = Lookup>>(
+    sim: &mut Sim<L>,
+    judge: &RefCell<Judge>,
+    prompter: &LookupPrompter,
+) -> Outcome {
+    let mut nodes = Vec::from_iter(judge.borrow().truth.machines.keys().copied());
+    sim.dice("repeats").shuffle(&mut nodes);
+    let is_up = |node: &NodeId| judge.borrow().truth.machines[node].is_up;
+    let Some(node) = nodes.iter().position(is_up).map(|place| nodes.remove(place)) else { return Ok(()) };
+    nodes.truncate(REPEATED);
+    let look_up = |sim: &mut Sim<L>, target: NodeId| {
+        if is_up(&node) {
+            let lookup = prompter.next_lookup(node, target);
+            judge.borrow_mut().count_as_next_try(node, target, lookup.ticket);
+            sim.command(node, lookup);
+        }
+        wait_for_answers(sim, judge)?;
+        sim.run_for(SAMPLE_INTERVAL)
+    };
+    nodes.iter().try_for_each(|&target| look_up(sim, target))?;
+    judge.borrow_mut().sample_under(Some(Load::Repeats));
+    // A period ends between lookups, so each runs over a little.
+    let end = sim.now() + PERIODS * PERIOD + PERIOD / 2;
+    for &target in nodes.iter().cycle() {
+        if sim.now() >= end && !judge.borrow().is_in_doubt() {
+            break;
+        }
+        look_up(sim, target)?;
+    }
+    Ok(())
+}
+
+fn wait_for_answers<L: Launch>(sim: &mut Sim<L>, judge: &RefCell<Judge>) -> Outcome {
+    while judge.borrow().is_waiting() {
+        sim.run_for(secs(1))?;
+    }
+    Ok(())
 }
 
 fn pairs(judge: &Judge, answers: Answers, dice: &mut Dice) -> Vec<(NodeId, NodeId)> {

@@ -1,5 +1,6 @@
 //! What a node declares about itself.
 
+use crate::discovery::growth::COUNT_GROWTH;
 use seedbed_node::secs;
 use std::time::Duration;
 
@@ -30,8 +31,12 @@ pub struct Promises {
     /// The bytes that a node sends in a second once the network has settled and nothing is looked up. This is a mean
     /// over all nodes and a minute, and includes 28 bytes of headers for each packet.
     pub idle_traffic: u64,
-    /// The bytes by which a node's memory may grow in three such minutes.
+    /// The bytes by which a node's memory may grow in three such minutes, or in three of repeating the same lookups.
+    /// A node that grows by more is watched for four more minutes, and fails if it does so again.
     pub memory_growth: usize,
+    /// How many timers, tasks or open files a node may gain in that time. It also gets one timer, four tasks and four
+    /// files for each live node.
+    pub count_growth: usize,
 }
 
 impl Promises {
@@ -44,6 +49,7 @@ impl Promises {
         drops_dead: true,
         idle_traffic: 20_000,
         memory_growth: 256 << 10,
+        count_growth: COUNT_GROWTH,
     };
 
     /// A node that lists its members within a second.

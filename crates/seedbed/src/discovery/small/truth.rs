@@ -4,8 +4,9 @@ use crate::discovery::observation::canonical;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
+use seedbed_sim::View;
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 /// A node that has booted.
@@ -13,9 +14,15 @@ pub(super) struct Machine {
     pub name: String,
     pub is_up: bool,
     pub has_restarted: bool,
+    /// Whether it is down because its own process has ended, and not because a fault took it down.
+    pub has_ended: bool,
     /// Where its latest boot was, or where it has roamed to since.
     pub address: SocketAddr,
+    /// The same for IPv6, if it has that.
+    address_v6: Option<SocketAddr>,
     first_address: SocketAddr,
+    /// Every address that it has had.
+    pub ips: Vec<IpAddr>,
     /// How many pauses and stalls are in force, when the first began, and how long the earlier ones took in all.
     halts: u32,
     halted_at: VirtualTime,
@@ -25,6 +32,11 @@ pub(super) struct Machine {
 impl Machine {
     pub fn has_moved(&self) -> bool {
         self.address != self.first_address
+    }
+
+    /// Its present addresses.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        std::iter::once(self.address).chain(self.address_v6)
     }
 
     pub fn is_halted(&self) -> bool {
@@ -46,6 +58,10 @@ pub(super) struct Truth {
     pub first_bootnode: Option<NodeId>,
     /// When the last fault ends, whether or not it has begun.
     pub quiet_since: VirtualTime,
+    /// When a node last ended by itself, or booted after that.
+    pub steady_since: VirtualTime,
+    /// How many partitions are in force.
+    pub cuts: u32,
 }
 
 impl Truth {
@@ -67,31 +83,45 @@ impl Truth {
         self.quiet_since = self.quiet_since.max(now);
     }
 
-    pub fn boot(&mut self, node: NodeId, name: &str, address: SocketAddr) {
-        let address = canonical(address);
-        let first_address = self.machines.get(&node).map(|earlier| earlier.first_address);
+    /// Whether the node is down because its own process has ended.
+    pub fn has_ended(&self, node: NodeId) -> bool {
+        self.machines.get(&node).is_some_and(|machine| machine.has_ended)
+    }
+
+    pub fn boot(&mut self, node: NodeId, address: SocketAddr, view: View<'_>) {
+        let (address, earlier) = (canonical(address), self.machines.remove(&node));
+        let first_address = earlier.as_ref().map(|earlier| earlier.first_address);
         let machine = Machine {
-            name: name.into(),
+            name: view.name(node).into(),
             is_up: true,
             has_restarted: first_address.is_some(),
+            has_ended: false,
             address,
+            address_v6: None,
             first_address: first_address.unwrap_or(address),
+            ips: earlier.map_or(Vec::new(), |earlier| earlier.ips),
             halts: 0,
             halted_at: VirtualTime::ZERO,
             halted_for: Duration::ZERO,
         };
         self.machines.insert(node, machine);
-        self.owners.insert(address, node);
+        self.place(node, address, view);
     }
 
-    pub fn roam(&mut self, node: NodeId, address: SocketAddr) {
+    pub fn place(&mut self, node: NodeId, address: SocketAddr, view: View<'_>) {
         let Some(machine) = self.machines.get_mut(&node) else { return };
         machine.address = canonical(address);
-        self.owners.insert(machine.address, node);
+        machine.address_v6 = Some(view.address_v6(node)).filter(|it| view.families(node).include(it.ip()));
+        for address in Vec::from_iter(machine.addresses()) {
+            self.owners.insert(address, node);
+            if !machine.ips.contains(&address.ip()) {
+                machine.ips.push(address.ip());
+            }
+        }
     }
 
-    pub fn crash(&mut self, node: NodeId) {
-        self.machines.entry(node).and_modify(|machine| machine.is_up = false);
+    pub fn crash(&mut self, node: NodeId, has_ended: bool) {
+        self.machines.entry(node).and_modify(|it| (it.is_up, it.has_ended) = (false, has_ended));
     }
 
     pub fn halt(&mut self, node: NodeId, now: VirtualTime) {

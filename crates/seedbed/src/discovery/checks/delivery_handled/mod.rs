@@ -126,6 +126,7 @@ impl Checker for DeliveryHandled {
                 self.woken = Some((node, history.now, history.position));
                 self.defer_latest(history, findings);
             }
+            Observation::ForgedPart { node, peer } => self.coming.forget_rivals(node, peer, history),
             Observation::Crashed { .. } => self.defer_latest(history, findings),
             Observation::ReadLate { node, since }
                 if history.is_excused(Excuses::DROPPING, node, None, history.now) =>

@@ -317,6 +317,23 @@ fn only_a_part_of_an_unlike_answer_lets_a_node_start_again() {
 }
 
 #[test]
+fn a_forged_part_lets_a_node_start_again_only_if_there_is_another_answer() {
+    let forged_between = |answers| {
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        let parts = Vec::from_iter((0..answers).map(|key| {
+            let encrypted = Event::Encrypted { key: Digest([key; 8]), nonce: [0; 12], tag: [0; 4] };
+            fixture.wait(millis(1)).answer(request, [1, 2, 3]).emit(BOB, encrypted).split_reply(BOB, ADA)
+        }));
+        fixture.deliver(&parts[0][0]).forge_part(BOB, ADA).deliver(&parts[0][1]).deliver(&parts[0][2]);
+        fixture.wake(CAL).wait(secs(1));
+        fixture
+    };
+    forged_between(1).fails(IGNORED);
+    forged_between(2).holds();
+}
+
+#[test]
 fn two_answers_of_one_instant_are_each_judged() {
     for (arriving, ending) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
         let mut fixture = Fixture::of(super::CHECK);

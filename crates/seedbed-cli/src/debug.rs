@@ -93,7 +93,7 @@ impl Args {
         let version = runner.version();
         // An older build does not show which node runs.
         let script = match version {
-            Version::Current => {
+            Version::Fourth | Version::Current => {
                 Some(script(&runner.participants(&trace, which, VirtualTime::NEVER)?, &filter.nodes)?)
             }
             _ => None,
@@ -162,7 +162,7 @@ impl Args {
 
 /// The breakpoint before the node's code that handles the entry at `index`, or that brings it about.
 fn at_event(runner: &mut Runner, trace: &Trace, which: Which, index: u64) -> anyhow::Result<String> {
-    if runner.version() < Version::Current {
+    if runner.version() < Version::Fourth {
         return Err(
             BadInput("a build of seedbed 0.5.0 or earlier stops only by --node and --from".into()).into()
         );

@@ -22,7 +22,7 @@ use crate::v1;
 use crate::whole_file::write_whole;
 
 const MAGIC: &[u8; 8] = b"seedbed\0";
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 const HEADER_LEN: usize = 16;
 const CHECKSUM_LEN: usize = 32;
 const GET_ANOTHER: &str = "fetch or copy it again, or rerun its seed";

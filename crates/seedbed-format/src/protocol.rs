@@ -47,7 +47,7 @@ pub const SERVE: &str = "SEEDBED_SERVE";
 
 /// The version that this release's builds speak. Raise it when an answer gains a variant, or a field that a runner must not
 /// skip. An older runner then refuses the build at once, and not in the middle of some runs.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// A version of the protocol that a runner can speak.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,6 +59,8 @@ pub enum Version {
     Second = 2,
     /// Version 3, which release 0.5.0 speaks. So are its messages.
     Third = 3,
+    /// Version 4, which release 0.6.0 speaks. So are its messages.
+    Fourth = 4,
     /// [`VERSION`].
     Current = VERSION,
 }
@@ -577,6 +579,7 @@ fn receive_header(from: &mut impl Read) -> Result<(Version, usize), ProtocolErro
         1 => Version::First,
         2 => Version::Second,
         3 => Version::Third,
+        4 => Version::Fourth,
         VERSION => Version::Current,
         other => return Err(ProtocolError::Version(other)),
     };

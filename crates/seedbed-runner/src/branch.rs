@@ -147,7 +147,7 @@ impl Runner {
     /// Refuses a trace that can have no branches.
     pub fn check_can_branch(&self, trace: &Trace) -> Result<(), Error> {
         let why = if self.version() < Version::Current {
-            "its build was made with seedbed 0.5.0 or earlier; compile the tests with this release, and run its seed again"
+            "its build was made with seedbed 0.6.0 or earlier; compile the tests with this release, and run its seed again"
         } else if trace.run.strategy == Strategy::Exhaustive {
             "an exhaustive search has no seeds to go on with"
         } else {

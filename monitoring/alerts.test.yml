@@ -64,6 +64,19 @@ tests:
         eval_time: 8m
         exp_samples:
           - { labels: '{alertname="SeedbedNoCoordinatorAnswers"}', value: 1 }
+  - name: every coordinator of one cluster is gone, beside a live cluster
+    interval: 1m
+    input_series:
+      - { series: 'seedbed_leading{cluster="east",instance="a"}', values: 1x60 }
+      - { series: 'seedbed_leading{cluster="west",instance="b"}', values: 1x4 stale }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: []
+      - expr: count by (alertname, cluster) (ALERTS{alertstate="firing"})
+        eval_time: 50m
+        exp_samples:
+          - { labels: '{alertname="SeedbedNoCoordinatorAnswers",cluster="west"}', value: 1 }
   - name: a follower and a worker stop answering
     interval: 1m
     input_series:

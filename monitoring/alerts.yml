@@ -11,7 +11,7 @@ groups:
         annotations:
           summary: "No coordinator leads, so nothing is saved. `seedbed cluster status` says why."
       - alert: SeedbedNoCoordinatorAnswers
-        expr: absent(seedbed_leading)
+        expr: absent(seedbed_leading) or (group by (cluster) (last_over_time(seedbed_leading{cluster!=""}[7d])) unless group by (cluster) (seedbed_leading))
         for: 2m
         labels:
           severity: critical

@@ -303,6 +303,8 @@ pub enum Reply {
     Unfit(String),
     /// The attempt expects to need this much more processor time, and could use shards. The runner must [answer](send_loan).
     WantsShards(Duration),
+    /// The attempt is executed again from its start. Nothing is sent twice, except its progress.
+    Again,
 }
 
 /// A failure that is sent as it happens, so that it is known even if its attempt never ends.
@@ -323,6 +325,8 @@ pub enum News {
     Failure(Box<SentFailure>),
     /// As in [`Reply::WantsShards`].
     WantsShards(Duration),
+    /// As in [`Reply::Again`].
+    Again,
 }
 
 /// How an attempt's process ended.
@@ -501,6 +505,7 @@ pub fn receive_result(
             }
             Reply::Progress(time) => on_news(News::Progress(time)),
             Reply::WantsShards(remaining) => on_news(News::WantsShards(remaining)),
+            Reply::Again => on_news(News::Again),
             Reply::Uncalled(names) => uncalled = names,
             Reply::Unshared(function) => unshared.push(function),
             Reply::Ending(sent) => ending = Ok(*sent),

@@ -23,11 +23,16 @@ pub struct Outlook {
     pub now: VirtualTime,
     /// How long the stretch will last, as far as that is known.
     pub left: Duration,
-    /// How many events could be offered at once.
-    pub events: usize,
+    /// Whether [`Self::DENSE_EVENTS`] could be offered at once.
+    pub is_dense: bool,
     /// How many nodes have been declared, and how many of them have booted.
     pub nodes: u32,
     pub booted: u32,
+}
+
+impl Outlook {
+    /// With fewer events within the least latency, the world would wait for its shards as often as not.
+    pub const DENSE_EVENTS: usize = 128;
 }
 
 /// The processes that have the nodes. They ignore what is said of a node that stays with the world.

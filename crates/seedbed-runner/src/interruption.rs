@@ -24,6 +24,11 @@ impl Progress {
         Self { shortest_hang, time: VirtualTime::ZERO, reports: 0, unchanged: 0 }
     }
 
+    /// Only an attempt's last execution says whether it has hung, as its only one does on one core.
+    pub(crate) fn begin_again(&mut self) {
+        *self = Self::new(self.shortest_hang);
+    }
+
     pub(crate) fn report(&mut self, time: VirtualTime) {
         self.unchanged = if time == self.time { self.unchanged + 1 } else { 1 };
         self.reports += 1;
@@ -66,6 +71,14 @@ mod tests {
             let found = progress(advancing, still).was_interrupted(&Unfinished::Cpu(LIMIT));
             assert_eq!(found, is_interrupted, "{advancing} s of progress, then {still} s of none");
         }
+    }
+
+    #[test]
+    fn a_hang_is_one_in_an_attempt_that_was_executed_again() {
+        let mut twice = progress(30, 70);
+        twice.begin_again();
+        (0..100).for_each(|second| twice.report(VirtualTime(second.min(30))));
+        assert!(!twice.was_interrupted(&Unfinished::Cpu(LIMIT)));
     }
 
     #[test]

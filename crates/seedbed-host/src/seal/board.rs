@@ -5,7 +5,7 @@
 use std::cell::OnceCell;
 use std::io;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicI32, AtomicU8, AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU8, AtomicU16, AtomicU64};
 
 use seedbed_format::protocol::Sharding;
 
@@ -19,6 +19,8 @@ pub(crate) struct Board {
     pub(crate) wish: AtomicU64,
     /// How many its runner has lent it.
     pub(crate) lent: AtomicU16,
+    /// Whether it has begun to fork any, which takes memory that it would not need on one core.
+    pub(crate) has_begun_to_fork: AtomicBool,
     /// How many it has forked.
     pub(crate) count: AtomicU16,
     /// The nanoseconds of processor time that its processes have spent waiting for each other.

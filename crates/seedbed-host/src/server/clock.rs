@@ -13,11 +13,16 @@ pub(super) fn virtual_time(pid: libc::pid_t) -> Option<VirtualTime> {
     read_word(pid, seal::clock_address()).map(VirtualTime)
 }
 
-/// The processor time of the attempt in the process `pid`, with that of its shards and its nodes' own processes.
+/// The processor time of the attempt in the process `pid`, with that of its nodes' own processes.
 pub(super) fn cpu_time(pid: libc::pid_t) -> Duration {
     let others = read_word(pid, children::CPU_NANOS.as_ptr().addr());
+    children::cpu_time(pid) + Duration::from_nanos(others.unwrap_or(0))
+}
+
+/// That of its shards.
+pub(super) fn cpu_time_of_shards() -> Duration {
     let shards = board().shards().iter().map(|shard| shard.pid.load(Relaxed)).filter(|&pid| pid > 0);
-    shards.chain([pid]).map(children::cpu_time).sum::<Duration>() + Duration::from_nanos(others.unwrap_or(0))
+    shards.map(children::cpu_time).sum()
 }
 
 /// The bytes that the processes of that attempt's nodes hold.

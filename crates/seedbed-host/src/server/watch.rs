@@ -11,7 +11,7 @@ use std::{fs::File, mem};
 use seedbed_format::protocol::{self, Limits, ProcessReport, ProtocolError, Reply, Terms, Unfinished, Usage};
 
 use super::child::Child;
-use super::clock::{cpu_time, memory_of_children, virtual_time};
+use super::clock::{cpu_time, cpu_time_of_shards, memory_of_children, virtual_time};
 use crate::seal::board::board;
 use crate::seal::stop;
 
@@ -92,10 +92,10 @@ pub(super) fn watch(mut child: Child, terms: &Terms, runner: &mut Runner<'_>) ->
             childrens_peak = memory_of_children(child.pid).max(childrens_peak);
             runner.ask_for_shards().map_err(io::Error::other)?;
             // Waiting for a shard is no work of the run's.
-            let (cpu, waited) = (cpu_time(child.pid), Duration::from_nanos(board().waited.load(Relaxed)));
-            most_cpu = cpu.max(most_cpu);
-            over_limit =
-                meter.tick(most_cpu.saturating_sub(waited), 1 + board().shards().len() as u32, &terms.limits);
+            let (own, waited) = (cpu_time(child.pid), Duration::from_nanos(board().waited.load(Relaxed)));
+            most_cpu = most_cpu.max(own + cpu_time_of_shards());
+            let processes = 1 + board().shards().len() as u32;
+            over_limit = meter.tick(own, most_cpu.saturating_sub(waited), processes, &terms.limits);
             if over_limit.is_some() {
                 board().kill_shards();
                 // SAFETY: the child has not been waited for, so the id is still its own.
@@ -164,17 +164,27 @@ fn whole_frames(bytes: &[u8]) -> (usize, usize) {
 /// charges the pause to whichever process was running, so no single tick may cost much.
 #[derive(Default)]
 struct Meter {
+    own: Duration,
     reading: Duration,
     cpu: Duration,
     stuck: Duration,
 }
 
 impl Meter {
-    fn tick(&mut self, reading: Duration, processes: u32, limits: &Limits) -> Option<Unfinished> {
+    /// Takes the time of the attempt's `own` process, and the `reading` of all its processes. Only the first shows progress,
+    /// since idle shards wake now and then, and the first process looks in on those for which it waits.
+    fn tick(
+        &mut self,
+        own: Duration,
+        reading: Duration,
+        processes: u32,
+        limits: &Limits,
+    ) -> Option<Unfinished> {
         let used = reading.saturating_sub(self.reading);
         self.reading += used;
         self.cpu += used.min(2 * TICK * processes);
-        self.stuck = if used.is_zero() { self.stuck + TICK } else { Duration::ZERO };
+        self.stuck = if own <= self.own { self.stuck + TICK } else { Duration::ZERO };
+        self.own = self.own.max(own);
         let cpu = (self.cpu > limits.cpu).then_some(Unfinished::Cpu(limits.cpu));
         cpu.or((self.stuck > limits.stuck).then_some(Unfinished::Stuck(limits.stuck)))
     }
@@ -208,7 +218,7 @@ mod tests {
         let (mut meter, mut reading) = (Meter::default(), Duration::ZERO);
         ticks.into_iter().find_map(|used| {
             reading += used;
-            meter.tick(reading, 1, &LIMITS)
+            meter.tick(reading, reading, 1, &LIMITS)
         })
     }
 

@@ -23,6 +23,7 @@ use crate::{notebook, sharing};
 ///
 /// Each gets a range of them, since neighbours share huge pages.
 pub(crate) fn fork(nodes: &mut Box<dyn Nodes>, count: u32, shards: u16, host: &mut dyn BootHost) {
+    board().has_begun_to_fork.store(true, Relaxed);
     let pairs = Result::<Vec<_>, _>::from_iter((0..shards).map(|_| link::pair()));
     // A machine that has no memory to share only makes the attempt slower.
     let (Ok(pairs), Ok(()), Ok(())) = (pairs, notebook::watch_users(), sharing::between_shards::begin())

@@ -19,15 +19,19 @@ pub(super) struct HugePages {
 }
 
 impl HugePages {
-    /// For a process that has just been forked, or has forked, and runs these nodes.
-    pub(super) fn of(nodes: Range<u32>) -> Self {
+    /// For the world, which has just forked.
+    pub(super) fn of_world() -> Self {
         let heaps = [(layout::SIMULATORS_HEAP, Heap::SIMULATOR), (layout::CHECKS_HEAP, Heap::CHECKS)];
-        let used = heaps.map(|([_, reserve], heap)| reserve.start..heap.reserve().start);
-        Self {
-            ranges: layout::packed_memory_of(nodes).chain(used).collect(),
-            turns: 0,
-            next_join: FIRST_JOIN,
-        }
+        Self::of(heaps.map(|([_, reserve], heap)| reserve.start..heap.reserve().start))
+    }
+
+    /// For a shard that runs these nodes. It leaves the world's heaps alone, since joining small pages copies them.
+    pub(super) fn of_shard(nodes: Range<u32>) -> Self {
+        Self::of(layout::packed_memory_of(nodes))
+    }
+
+    fn of(ranges: impl IntoIterator<Item = Range<usize>>) -> Self {
+        Self { ranges: Vec::from_iter(ranges), turns: 0, next_join: FIRST_JOIN }
     }
 
     #[inline]

@@ -13,8 +13,6 @@ use crate::seal::{children, coverage, hindsight};
 
 /// The rate of a run is measured over this much processor time.
 const SAMPLE: Duration = Duration::from_millis(250);
-/// With fewer events within the least latency, the world would wait for its shards as often as not.
-const EVENTS_MIN: usize = 128;
 /// A shorter run does not gain enough to be worth another's core.
 const REMAINING_MIN: Duration = Duration::from_secs(8);
 /// It must also expect this many times what it has used, which a run that calms down after its faults does not.
@@ -75,7 +73,7 @@ impl ForkPlan {
 
     /// Asks for shards while they are worth having, and returns how many have been lent.
     fn borrow(&mut self, outlook: Outlook) -> u16 {
-        if outlook.events < EVENTS_MIN {
+        if !outlook.is_dense {
             self.rate.note_lull();
             return 0;
         }
@@ -130,7 +128,7 @@ fn a_run_asks_for_shards_once_it_has_stayed_dense_for_longer_than_a_burst() {
             }
             let (used, left) = (Duration::from_millis(used), Duration::from_secs(100));
             let outlook =
-                Outlook { now: VirtualTime::ZERO + used, left, events: EVENTS_MIN, nodes: 9, booted: 9 };
+                Outlook { now: VirtualTime::ZERO + used, left, is_dense: true, nodes: 9, booted: 9 };
             rate.wish(outlook, used).is_some()
         };
         assert_eq!((0..9000).step_by(50).find(&mut asks), asks_at, "{spells:?}");

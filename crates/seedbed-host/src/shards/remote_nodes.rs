@@ -234,7 +234,7 @@ impl RemoteNodes {
             barriers: BinaryHeap::new(),
             own_barriers: Vec::new(),
             turns: 0,
-            huge_pages: HugePages::of(0..0),
+            huge_pages: HugePages::of_world(),
         }
     }
 

@@ -117,7 +117,7 @@ impl<'a> ShardProcess<'a> {
             waits,
             has_lifted,
             doubts: doubts(),
-            huge_pages: HugePages::of(own),
+            huge_pages: HugePages::of_shard(own),
             note_memory,
         }
     }

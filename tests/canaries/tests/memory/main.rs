@@ -5,6 +5,7 @@ mod memory;
 mod outside;
 mod pages;
 mod proofs;
+mod repeats;
 mod sharing;
 
 use canaries::fixture;

@@ -189,7 +189,7 @@ fn bypasses(sim: &mut Sim<Reader>) -> Outcome {
     Ok(())
 }
 
-fn runner_on(cores: u16, change: impl FnOnce(&mut Options)) -> Runner {
+pub(crate) fn runner_on(cores: u16, change: impl FnOnce(&mut Options)) -> Runner {
     runner_with(|options| {
         options.attempt_cores = AttemptCores::Fixed(NonZeroU16::new(cores).unwrap());
         change(options);
@@ -200,7 +200,7 @@ fn rumours_with(seed: u64, parameters: &[(&str, &str)]) -> Run {
     Run { seed, ..run("rumours", parameters) }
 }
 
-fn end(runner: &mut Runner, attempt: &Attempt) -> (Result<Ending, String>, Usage) {
+pub(crate) fn end(runner: &mut Runner, attempt: &Attempt) -> (Result<Ending, String>, Usage) {
     (runner.attempt(attempt, drop).map_err(|error| error.to_string()), runner.take_usage())
 }
 
@@ -365,7 +365,7 @@ fn a_long_attempt_borrows_idle_cores_and_a_short_one_does_not() {
 }
 
 /// The processes that descend from this one, and have so many forebears below it.
-fn descendants(of: &str, depth: u32) -> Vec<String> {
+pub(crate) fn descendants(of: &str, depth: u32) -> Vec<String> {
     let tasks = std::fs::read_dir(format!("/proc/{of}/task")).into_iter().flatten().flatten();
     let lists =
         Vec::from_iter(tasks.filter_map(|task| std::fs::read_to_string(task.path().join("children")).ok()));
@@ -375,19 +375,44 @@ fn descendants(of: &str, depth: u32) -> Vec<String> {
         .collect()
 }
 
+/// A runner on so many cores, and the id of its server's process.
+pub(crate) fn runner_and_server(cores: u16, change: impl FnOnce(&mut Options)) -> (Runner, String) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let script = format!(r#"echo $$ >{} && exec "$@""#, file.path().display());
+    let runner = runner_on(cores, |options| {
+        options.wrapper = in_shell(&script);
+        change(options);
+    });
+    (runner, std::fs::read_to_string(file.path()).unwrap().trim().into())
+}
+
+#[test]
+fn an_attempt_whose_first_process_is_stopped_is_given_up_although_its_shards_stir() {
+    let (mut runner, server) = runner_and_server(3, |options| options.wall_limit = Some(secs(2)));
+    let (ending, usage) = std::thread::scope(|scope| {
+        let executing = scope.spawn(|| end(&mut runner, &endless()));
+        let has_forked = |world: &String| descendants(world, 0).len() == 2;
+        let mut worlds = std::iter::repeat_with(|| descendants(&server, 0).pop().filter(has_forked));
+        if let Some(world) = worlds.find(|world| world.is_some() || executing.is_finished()).flatten() {
+            // SAFETY: the call takes no pointer.
+            unsafe { libc::kill(world.parse().unwrap(), libc::SIGSTOP) };
+        }
+        executing.join().unwrap()
+    });
+    assert!(ending.unwrap_err().contains("still running after 2s"));
+    assert_eq!((usage.shards, usage.fallbacks), (2, 1));
+}
+
 #[test]
 fn a_shard_that_is_killed_or_paused_costs_only_time() {
     let attempt =
         Attempt::new(rumours_with(1, &[("duration", "20s"), ("effort", "5000")]), Choices::Strategy);
     let expected = end(&mut runner_on(1, |_| {}), &attempt).0;
     for signal in [libc::SIGKILL, libc::SIGSTOP] {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let script = format!(r#"echo $$ >{} && exec "$@""#, file.path().display());
-        let mut runner = runner_on(3, |options| options.wrapper = in_shell(&script));
-        let server = std::fs::read_to_string(file.path()).unwrap();
+        let (mut runner, server) = runner_and_server(3, |_| {});
         let (ending, usage) = std::thread::scope(|scope| {
             let executing = scope.spawn(|| end(&mut runner, &attempt));
-            let mut shards = std::iter::repeat_with(|| descendants(server.trim(), 1).pop());
+            let mut shards = std::iter::repeat_with(|| descendants(&server, 1).pop());
             let shard =
                 shards.find(|shard| shard.is_some() || executing.is_finished()).flatten().expect("it forks");
             // SAFETY: the call takes no pointer.

@@ -1,6 +1,7 @@
 //! The canaries' scenarios, and the tests of the seal that run them.
 
 mod cores;
+mod cores_and_memory;
 mod files;
 mod isolation;
 mod logging;

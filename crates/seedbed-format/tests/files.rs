@@ -93,7 +93,7 @@ const HAZARDS_6: &[u8] = include_bytes!("samples/hazards-6.seedbed");
 const INTERFACE_6: &[u8] = include_bytes!("samples/interface-6.seedbed");
 const CROWD_6: &[u8] = include_bytes!("samples/crowd-6.seedbed");
 /// A branch of a branch, of which the first left out a step.
-const BRANCH_6: &[u8] = include_bytes!("samples/branch-6.seedbed");
+const BRANCH_7: &[u8] = include_bytes!("samples/branch-7.seedbed");
 const CHANGE_6: &[u8] = include_bytes!("samples/change-6.seedbed");
 const LIBRARIES_6: &[u8] = include_bytes!("samples/libraries-6.seedbed");
 const LISTED_6: &[u8] = include_bytes!("samples/listed-6.seedbed");
@@ -154,7 +154,7 @@ fn body(file: &[u8]) -> Value {
 #[test]
 fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
     for file in SAMPLES_2.into_iter().chain([LONG_2]) {
-        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 6));
+        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 7));
     }
 }
 
@@ -193,7 +193,7 @@ fn each_sample_of_version_5_is_written_back_whole() {
 
 #[test]
 fn each_sample_of_version_6_is_written_back_whole() {
-    let added = [LONG_6, HAZARDS_6, INTERFACE_6, CROWD_6, BRANCH_6, CHANGE_6, LIBRARIES_6, LISTED_6];
+    let added = [LONG_6, HAZARDS_6, INTERFACE_6, CROWD_6, CHANGE_6, LIBRARIES_6, LISTED_6];
     for file in SAMPLES_6.into_iter().chain(added) {
         assert_eq!((file[8], body(&Trace::decode(file).unwrap().encode())), (6, body(file)));
     }
@@ -241,14 +241,26 @@ fn the_steps_and_entries_that_version_6_added_still_mean_what_they_meant() {
 
 #[test]
 fn the_records_that_version_6_added_still_mean_what_they_meant() {
-    let [crowd, branch, change, linked, listed] =
-        [CROWD_6, BRANCH_6, CHANGE_6, LIBRARIES_6, LISTED_6].map(|file| Trace::decode(file).unwrap());
+    let [crowd, change, linked, listed] =
+        [CROWD_6, CHANGE_6, LIBRARIES_6, LISTED_6].map(|file| Trace::decode(file).unwrap());
 
     let large = crowd.artifact().unwrap();
     assert!(large.crowd.is_some_and(|crowd| !crowd.needs_fault) && large.shrunk.log.nodes == 9);
     assert_eq!(large.shrunk.witness.as_ref().unwrap().cause, "it was not alone");
     assert_eq!(large.explanation.as_ref().unwrap().shrunk.log.nodes, 2);
 
+    let example = change.change.unwrap();
+    assert_eq!(example.difference.more, [("datagram Ping".into(), true)].into());
+    assert!(example.against != change.build && !example.schedule.decisions.is_empty());
+
+    assert!(crowd.has_dial && linked.libraries.keys().eq(["libz.so.1"]));
+    assert!(listed.known.0.iter().map(|symptom| symptom.wide).eq([true]));
+}
+
+#[test]
+fn what_version_7_added_still_means_what_it_meant() {
+    let branch = Trace::decode(BRANCH_7).unwrap();
+    assert_eq!(branch.encode(), BRANCH_7);
     let origin = |stored: &StoredSchedule| match stored {
         StoredSchedule::Branched { origin, .. } => origin.clone(),
         other => panic!("{other:?}"),
@@ -258,13 +270,6 @@ fn the_records_that_version_6_added_still_mean_what_they_meant() {
     assert_eq!([first.after, first.seed, second.after, second.seed], [0, 3, 100, 5]);
     assert!(first.edit.removed == [0] && matches!(first.edit.added, Some((0, Decision::Step(_)))));
     assert!(matches!(first.stem, StoredSchedule::Digested { decisions: 3000, .. }));
-
-    let example = change.change.unwrap();
-    assert_eq!(example.difference.more, [("datagram Ping".into(), true)].into());
-    assert!(example.against != change.build && !example.schedule.decisions.is_empty());
-
-    assert!(crowd.has_dial && linked.libraries.keys().eq(["libz.so.1"]));
-    assert!(listed.known.0.iter().map(|symptom| symptom.wide).eq([true]));
 }
 
 #[test]
@@ -395,7 +400,7 @@ fn every_flipped_bit_is_noticed() {
 
 #[test]
 fn a_newer_an_extended_and_an_oversized_file_are_told_apart() {
-    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 7)), Err(DecodeError::Version(7)));
+    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 8)), Err(DecodeError::Version(8)));
     assert_eq!(Trace::decode(&[PASS, b"\n"].concat()), Err(DecodeError::Damaged));
     let mut huge = vec![0; Trace::BYTES_MAX + 1];
     huge[..PASS.len()].copy_from_slice(PASS);

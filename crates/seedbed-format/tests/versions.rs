@@ -3,7 +3,7 @@
 //! The `-1.frames` samples are all that a version 1 runner and its build said to each other while they confirmed a
 //! failure: a replay of the recorded schedule, and then one of the shrunk schedule with its log. Those of version 2 are
 //! what 0.3.0's runner and build said while they found a panic and replayed it, and those of version 3 what 0.5.0's said
-//! while they made `listed-5.seedbed`. Those of version 4 are what 0.6.0's said while they grew a branch.
+//! while they made `listed-5.seedbed`. Those of version 4 are what 0.6.0's said while they found a panic.
 
 mod every_kind;
 
@@ -89,7 +89,9 @@ fn a_build_of_0_6_0_is_asked_in_the_bytes_that_it_expects_and_is_understood() {
         replayed(include_bytes!("samples/requests-4.frames"), include_bytes!("samples/answers-4.frames"));
     assert!(hello.has_dial && hello.can_prove && hello.has_shards);
     assert!(endings.iter().all(|ending| ending.rules == 4));
-    assert!(endings.iter().any(|ending| ending.recurrence == Some(seedbed_format::Recurrence::Seen)));
+    assert!(
+        endings.iter().any(|ending| ending.conclusion.failure().is_some_and(|it| it.check == "no-panic"))
+    );
 }
 
 #[test]

@@ -112,7 +112,7 @@ fn crowded(sim: &mut Sim<Burster>) -> Outcome {
 
 /// Adds `file` to the samples, unless they have one of this name.
 fn add(project: &Project, name: &str, file: &Value) {
-    let sample = format!("../seedbed-format/tests/samples/{name}-6.seedbed");
+    let sample = format!("../seedbed-format/tests/samples/{name}-7.seedbed");
     let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join(sample);
     if !sample.exists() {
         fs::copy(project.path(file.as_str().unwrap()), sample).unwrap();

@@ -129,6 +129,7 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
         #[test]
         fn the_longest_payload_leaves_room_for_voted_addresses(extra in 0..110_usize, seq in 1..1_u64 << 24) {
             let voted = Fields::at(&[V4, V6]).with("eth2", &vec![9_u8; extra][..]);

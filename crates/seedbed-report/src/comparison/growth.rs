@@ -103,6 +103,7 @@ mod tests {
     }
 
     proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
         #[test]
         fn a_longer_sweep_with_the_same_share_is_no_change(fail in 0..500u64, pass in 0..500u64, times in 1..50u64) {
             prop_assert!(!differ((fail, fail + pass), (fail * times, (fail + pass) * times)));

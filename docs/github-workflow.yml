@@ -84,7 +84,8 @@ jobs:
       - name: Compile the last good build
         env:
           GH_TOKEN: ${{ github.token }}
-          GOOD: ${{ github.event.pull_request.base.sha || vars.SEEDBED_LAST_GOOD }}
+          # A pull request is checked out as a merge with the newest commit of its base branch, which `base.sha` may lag behind.
+          GOOD: ${{ github.event_name == 'pull_request' && 'HEAD^1' || vars.SEEDBED_LAST_GOOD }}
           SUITE: suites/${{ github.event_name == 'pull_request' && 'smoke' || 'nightly' }}.toml
         run: |
           nights() { gh run list --workflow seedbed.yml --event schedule --json headSha "$@"; }

@@ -75,11 +75,7 @@ impl Args {
         let TraceArgs { file, limits, build, .. } = &self.trace;
         let (mut trace, which) = (Trace::read(file)?, self.trace.which());
         if self.at == Some(Point::Failure) && trace.artifact().is_none() {
-            return Err(BadInput(format!(
-                "there is no failure to stop at, since the run's verdict is `{}`",
-                trace.outcome()
-            ))
-            .into());
+            return Err(BadInput(format!("there is no failure to stop at, since {}", trace.nature())).into());
         }
         let build = build.resolve_for(file, &trace)?;
         if !build.is_trusted() {

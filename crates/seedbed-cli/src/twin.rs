@@ -1,16 +1,17 @@
 //! `--against`: the last good build, the examples of changes, and their replay.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::FutureExt;
 use seedbed_format::{Digest, GroupId, Trace};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{FoundChange, Reporter, Status, say, story};
-use seedbed_runner::{Build, Cancel, Error, Options, Runner};
+use seedbed_runner::{Build, Cancel, Error, Options, Presence, Runner};
 use tokio::sync::oneshot;
 
 use crate::args::{BuildArgs, TraceArgs};
@@ -19,6 +20,8 @@ use crate::out::OutFolder;
 
 /// How many changes of one sweep get an example.
 const EXAMPLES_MAX: usize = 20;
+/// The processor time for measuring how often the new build has a failure. One that is too rare for that gets no answer.
+const EFFORT: Duration = Duration::from_secs(10);
 
 /// `--against FILE`.
 #[derive(clap::Args, Clone, Debug)]
@@ -160,14 +163,21 @@ impl<'a> Examples<'a> {
             };
             let (builds, options) = (self.builds.clone().map(|(_, builds)| builds), self.options.clone());
             let fails = in_background(move || {
-                let tried =
-                    Runner::start(&builds?[0], options).and_then(|mut old| old.has_failure_of(&trace));
-                tried.map_err(|error| error.to_string())
+                is_in_old_build(&builds?, &options, trace).map_err(|it| it.to_string())
             });
             reporter.old_build(example.group, signature, fails.await.expect("an attempt does not panic"));
         }
         Ok(())
     }
+}
+
+/// Whether the old build has the bug of a failure of the new one. It is the trial that `--bisect` makes, with less effort.
+fn is_in_old_build([old, new]: &[Build; 2], options: &Options, mut trace: Trace) -> Result<bool, Error> {
+    let mut runner = Runner::start(old, options.clone())?;
+    runner.check_is_recent()?;
+    runner.look_back();
+    let measure = |trace: &mut Trace| Runner::start(new, options.clone())?.measure(trace, EFFORT);
+    Ok(runner.look_for(&mut trace, &BTreeMap::new(), measure)? == Presence::Found)
 }
 
 /// The runtime would wait for one of its own threads, even after Ctrl-C.

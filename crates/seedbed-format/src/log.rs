@@ -237,6 +237,9 @@ pub struct Filter {
     /// Whether the lines that nodes print come between the entries.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub output: bool,
+    /// Whether the [deeds](crate::deed) of the whole log are sent too, whichever entries are.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deeds: bool,
 }
 
 impl Default for Filter {
@@ -249,6 +252,7 @@ impl Default for Filter {
             last: None,
             payloads: false,
             output: false,
+            deeds: false,
         }
     }
 }

@@ -5,7 +5,7 @@
 //!
 //! ```text
 //! runner → build   Terms, Attempt                                                          (send_attempt)
-//! build → runner   (Entries | Sighted | Progress)…, Uncalled?, Unshared…, Ending?, Report  (receive_result)
+//! build → runner   (Entries | Deeds | Sighted | Progress)…, Uncalled?, Unshared…, Ending?, Report  (receive_result)
 //! meanwhile        WantsShards, and a number in answer                                     (send_loan)
 //! ```
 //!
@@ -305,6 +305,8 @@ pub enum Reply {
     WantsShards(Duration),
     /// The attempt is executed again from its start. Nothing is sent twice, except its progress.
     Again,
+    /// The next [deeds](crate::deed), encoded, if the attempt asked for them.
+    Deeds(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// A failure that is sent as it happens, so that it is known even if its attempt never ends.
@@ -323,6 +325,8 @@ pub enum News {
     Progress(VirtualTime),
     /// As in [`Reply::Sighted`].
     Failure(Box<SentFailure>),
+    /// As in [`Reply::Deeds`].
+    Deeds(Vec<u8>),
     /// As in [`Reply::WantsShards`].
     WantsShards(Duration),
     /// As in [`Reply::Again`].
@@ -503,6 +507,7 @@ pub fn receive_result(
             Reply::Failure(failure) => {
                 on_news(News::Failure(SentFailure { failure: *failure, log_hash: None }.into()))
             }
+            Reply::Deeds(deeds) => on_news(News::Deeds(deeds)),
             Reply::Progress(time) => on_news(News::Progress(time)),
             Reply::WantsShards(remaining) => on_news(News::WantsShards(remaining)),
             Reply::Again => on_news(News::Again),

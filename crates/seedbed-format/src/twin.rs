@@ -14,7 +14,7 @@ use crate::ids::NodeId;
 use crate::measurement::Measurement;
 use crate::schedule::Schedule;
 
-/// What came of executing a run on the last good build too. It never affects the run's outcome or its file.
+/// What came of executing a run on the last good build too. It is no part of the run's file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Twin {
     /// Both builds finished it.
@@ -38,16 +38,20 @@ impl Twin {
 pub struct Twins {
     /// Each distinct difference, the earliest first, with its position in the new build's log.
     pub differences: Vec<(Difference, u64)>,
+    /// Whether the logs were equal, or all that differs in them is listed or lies behind what is. Release 0.6.0 did not
+    /// compare them whole.
+    #[serde(default)]
+    pub is_whole: bool,
     /// Whether a node that was still being compared did the same things in another order.
     pub is_shuffled: bool,
-    /// For each detail that differs, whether the old build varies those very values when its nodes draw other random numbers.
+    /// The [subjects](Difference::subjects) that differ only in places that were seen to be drawn at random.
     #[serde(default)]
-    pub drawn: BTreeMap<String, Redrawn>,
+    pub excused: BTreeSet<String>,
     /// How many outputs the nodes had.
     pub outputs: u64,
     /// How many of them came before their nodes had parted, and so were compared.
     pub compared: u64,
-    /// For each [family](Difference::family) of outputs that the run had, whether one was compared.
+    /// For each [family](Difference::family) of outputs that the run had, whether one was compared. Equal logs list none.
     pub families: BTreeMap<String, bool>,
     /// The failures that the old build had, by the ids of their signatures before any shrinking.
     pub old_failures: BTreeSet<GroupId>,
@@ -58,38 +62,12 @@ pub struct Twins {
 }
 
 impl Twins {
-    /// How many differences, and how many families, a run may list.
-    pub const LISTED_MAX: usize = 64;
-}
-
-/// What became of the values in which two builds differ, once the old one drew other random numbers. Those that it then
-/// never reached are not counted.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Redrawn {
-    /// How many varied.
-    pub varied: u64,
-    /// How many of those first stayed the same in half of the executions that a run may have, as a tossed coin can.
-    pub slow: u64,
-    /// How many never varied.
-    pub steady: u64,
-}
-
-impl Redrawn {
-    /// Adds the counts of another run.
-    pub fn add(&mut self, other: Self) {
-        self.varied = self.varied.saturating_add(other.varied);
-        self.slow = self.slow.saturating_add(other.slow);
-        self.steady = self.steady.saturating_add(other.steady);
-    }
-
-    /// Whether they are all drawn at random. One that never varied can be chance only as far as the slow ones show it.
-    pub fn is_drawn(&self) -> bool {
-        self.varied > 0 && self.steady <= self.slow
-    }
+    /// How many differences a run may list, and how many families of one sort.
+    pub const LISTED_MAX: usize = 1000;
 }
 
 /// What a node did differently at one instant, although it had been given the same. It has no names, times or counts.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Difference {
     /// What the node was given then, such as "a timer".
     pub occasion: String,
@@ -104,6 +82,9 @@ impl Difference {
     /// How many kinds of output one may list.
     pub const KINDS_MAX: usize = 12;
 
+    /// What stands between a subject and the name of a variant, in a kind that counts how often it has that variant.
+    pub const BEFORE_VARIANT: &str = " = ";
+
     /// The occasions on which a node has several things to attend to, and may take them in any order.
     pub const RACES: [&str; 2] = ["several inputs at once", "the end of a pause"];
 
@@ -114,9 +95,14 @@ impl Difference {
         Signature { check: "as-before".into(), cause: self.occasion.clone(), circumstances }.group()
     }
 
-    /// What it is about: the [family](Self::family) of each of its kinds, or the kind itself if that has none.
+    /// What it is about: the [family](Self::family) of each of its kinds, or else the kind without its variant.
     pub fn subjects(&self) -> BTreeSet<&str> {
-        self.more.keys().chain(&self.other).map(|kind| Self::family(kind).unwrap_or(kind)).collect()
+        let part = |kind| str::split_once(kind, Self::BEFORE_VARIANT).map_or(kind, |(subject, _)| subject);
+        self.more
+            .keys()
+            .chain(&self.other)
+            .map(|kind| Self::family(kind).unwrap_or_else(|| part(kind)))
+            .collect()
     }
 
     /// The id by which a suite accepts that a [subject](Self::subjects) differs in ways that are no change.

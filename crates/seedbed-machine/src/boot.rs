@@ -49,6 +49,11 @@ pub trait HostedBoot {
         port: &mut dyn Port,
     ) -> Result<(), Box<Failure>>;
 
+    /// How far its latest turn has moved the state of [`Activation::entropy`], which is 0 if it drew nothing.
+    fn entropy_used(&self) -> u64 {
+        0
+    }
+
     /// Says that the boot has ended for the run. What it is still given must leave no trace in the process.
     fn leave_run(&mut self) {}
 

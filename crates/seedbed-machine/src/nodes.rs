@@ -49,6 +49,11 @@ pub trait Nodes {
     /// It may be ignored.
     fn prefetch(&self, node: NodeId, hint: Hint);
 
+    /// See [`Deed::draws`](seedbed_format::deed::Deed::draws). An attempt that sends its deeds has no shards.
+    fn draws(&self, _node: NodeId) -> u64 {
+        0
+    }
+
     /// Present if the nodes are in other processes, which can take turns before those are posted.
     fn shards(&mut self) -> Option<&mut dyn Shards> {
         None

@@ -2,7 +2,7 @@
 //!
 //! Each seed gives an *excess*: by how much the new value is above the old one and its tolerance, as a share of the greater
 //! of the two. So a large run counts as much as a small one. A harmless edit can send one seed's run another way, so the
-//! mean excess must be on one side of zero by more than chance, by Student's test. Otherwise nothing can be told.
+//! mean excess must be on one side of zero by more than chance. Otherwise nothing can be told.
 //! An excess is at most 1 however slow its seed became, so a pass also needs the sum of the values to be within the tolerance.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -86,10 +86,10 @@ impl JudgedTolerance {
         self.totals = [self.totals[0] + old, self.totals[1] + new];
     }
 
-    /// A bound on how often chance gives a mean so far from zero.
+    /// A bound on how often chance gives a sum so far from zero, if each excess is as likely to have either sign. It is
+    /// Hoeffding's inequality for those signs. Unlike Student's test, it holds for counts, which often tie.
     fn chance(&self) -> f64 {
-        let seeds = self.seeds as f64;
-        (1.0 - self.sum * self.sum / (self.squares * seeds)).max(0.0).powf((seeds - 1.0) / 2.0)
+        (-self.sum * self.sum / (2.0 * self.squares)).exp()
     }
 
     /// Whether the new side lacks it in more seeds than chance explains. What never ends has no time.
@@ -257,7 +257,7 @@ mod tests {
     fn a_fifth_more_is_red_and_noise_is_not() {
         let rng = &mut Rng::with_seed(1);
         for _ in 0..200 {
-            assert_eq!([night(rng, 3, 1.2, 0.0), night(rng, 1500, 1.2, 0.4)], [Status::Failed; 2]);
+            assert_eq!([night(rng, 11, 1.2, 0.0), night(rng, 1500, 1.2, 0.4)], [Status::Failed; 2]);
             assert_eq!([night(rng, 1, 1.1, 0.0), night(rng, 1500, 1.0, 0.4)], [Status::Passed; 2]);
             assert_ne!(night(rng, 20, 1.0, 0.4), Status::Failed);
             assert_ne!(night(rng, 20, 1.3, 0.4), Status::Passed);
@@ -298,6 +298,17 @@ mod tests {
             Status::Inconclusive
         );
         assert_eq!(status([[Some(0.0), Some(0.0)]]), Status::Passed);
-        assert_eq!(status([[Some(0.0), Some(5.0)]; 3]), Status::Failed);
+        assert_eq!(status([[Some(0.0), Some(5.0)]; 11]), Status::Failed);
+    }
+
+    #[test]
+    fn equal_excesses_are_red_only_once_chance_would_seldom_give_so_many() {
+        let of = |seeds| status(vec![[Some(1.0), Some(2.0)]; seeds]);
+        assert_eq!([of(2), of(10), of(11)], [Status::Inconclusive, Status::Inconclusive, Status::Failed]);
+        let mut rng = Rng::with_seed(1);
+        for seeds in 2..20 {
+            let mut night = || status((0..seeds).map(|_| [(); 2].map(|()| Some(f64::from(rng.u8(1..=2))))));
+            assert!((0..1000).filter(|_| night() == Status::Failed).count() <= 5, "{seeds} seeds");
+        }
     }
 }

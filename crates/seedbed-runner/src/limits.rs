@@ -94,7 +94,7 @@ impl Runner {
         self.extra_after(both_limits.saturating_add(self.extra_for_going_on(scenario)))
     }
 
-    fn time_limit(&self, scenario: &str) -> Duration {
+    pub(crate) fn time_limit(&self, scenario: &str) -> Duration {
         self.options.wall_limit.or(self.stored_limits.time).unwrap_or_else(|| self.usual_time_limit(scenario))
     }
 

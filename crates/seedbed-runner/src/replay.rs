@@ -209,9 +209,8 @@ impl Runner {
                 Ok((Attempt::new(trace.run.clone(), choices), log))
             }
             (Evidence::Diverged(_) | Evidence::Inconclusive(_), _) => Err(Error::Input(format!(
-                "the run's verdict is `{}`, so its event log cannot be regenerated; \
-                     `seedbed replay` shows what the file holds",
-                trace.outcome()
+                "{}, so its event log cannot be regenerated; `seedbed replay` shows what the file holds",
+                trace.nature()
             ))),
         }
     }
@@ -242,5 +241,5 @@ fn expect_schedule(of: &Reproduction, regenerated: &mut Ending) -> Result<Schedu
 }
 
 pub(crate) fn only_failures(trace: &Trace, what: &str) -> Error {
-    Error::Input(format!("only a failure has {what}, and this run's verdict is `{}`", trace.outcome()))
+    Error::Input(format!("only a failure has {what}, and {}", trace.nature()))
 }

@@ -1,5 +1,6 @@
 //! Turns records into log entries, for attempts that ask for their log.
 
+use crate::deeds::Deeds;
 use crate::host::Host;
 use crate::record::{LogRecord, NO_NODE, RecordKind};
 use crate::world::state::{LateOutput, World};
@@ -10,6 +11,14 @@ use seedbed_node::ValueType;
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
 
+/// The decoded command or event of a record.
+pub(crate) struct Described<'a> {
+    /// As the scenario words it.
+    pub text: &'a dyn Debug,
+    /// See [`Value::tree`](seedbed_format::deed::Value::tree).
+    pub tree: Option<&'a dyn Debug>,
+}
+
 pub(crate) struct Entries {
     filter: Filter,
     next_index: u64,
@@ -17,19 +26,29 @@ pub(crate) struct Entries {
     boots: BTreeMap<NodeId, Vec<VirtualTime>>,
     /// Selected entries that the host has not been given yet.
     selected: VecDeque<Entry>,
+    deeds: Deeds,
 }
 
 impl Entries {
     pub fn new(mut filter: Filter) -> Self {
         filter.nodes.sort_unstable();
-        Self { filter, next_index: 0, boots: BTreeMap::new(), selected: VecDeque::new() }
+        Self {
+            filter,
+            next_index: 0,
+            boots: BTreeMap::new(),
+            selected: VecDeque::new(),
+            deeds: Deeds::default(),
+        }
     }
 
-    /// Takes in the next record. `message` is its decoded command or event, and `routine` is [`Entry::routine`].
-    pub fn push(&mut self, record: &LogRecord, message: &dyn Debug, routine: bool, world: &World) {
+    /// Takes in the next record. `routine` is [`Entry::routine`].
+    pub fn push(&mut self, record: &LogRecord, message: &Described<'_>, routine: bool, world: &World) {
         self.push_late_output(world);
         let index = self.next_index;
         self.next_index += 1;
+        if self.filter.deeds {
+            self.deeds.push(index, record, message, world);
+        }
         if let RecordKind::Boot(_) = record.kind {
             self.boots.entry(record.node).or_default().push(world.now());
         }
@@ -40,7 +59,7 @@ impl Entries {
         {
             return;
         }
-        let what = self.describe(record.kind, message, world);
+        let what = describe(record.kind, message.text, self.filter.payloads, world);
         let entry = Entry {
             index,
             time: record.time,
@@ -106,6 +125,7 @@ impl Entries {
 
     /// Hands over the entries that no later one can displace.
     pub fn flush(&mut self, host: &mut dyn Host, ended: bool) {
+        self.deeds.flush(host, ended);
         if ended || self.filter.last.is_none() {
             self.selected.drain(..).for_each(|entry| host.log(entry));
         }
@@ -141,74 +161,75 @@ impl Entries {
             _ => record.node == NO_NODE || wanted(record.node),
         }
     }
+}
 
-    fn describe(&self, kind: RecordKind, message: &dyn Debug, world: &World) -> What {
-        let datagram = |slot| world.network.flight(slot).datagram;
-        let text = |span| world.log().bytes.text(span).to_owned();
-        match kind {
-            RecordKind::Send(slot) if self.filter.payloads => {
-                What::Send(datagram(slot), world.network.flight(slot).payload.clone())
-            }
-            RecordKind::Send(slot) => What::Send(datagram(slot), Vec::new()),
-            RecordKind::Deliver(slot) => What::Deliver(datagram(slot)),
-            RecordKind::Drop(slot, loss) => What::Drop(datagram(slot), loss),
-            RecordKind::Duplicate(slot) => What::Duplicate(datagram(slot)),
-            RecordKind::Delay(slot, latency) => What::Delay(datagram(slot), latency),
-            RecordKind::Queue(slot, direction, wait) => What::Queue(datagram(slot), direction, wait),
-            RecordKind::Hold(slot) => What::Hold(datagram(slot)),
-            RecordKind::Timer(token, peer) => What::Timer(token, peer),
-            RecordKind::Synced(_) => What::Synced,
-            RecordKind::Command(_) => What::Command(format!("{message:?}")),
-            RecordKind::Event(_) => What::Event(format!("{message:?}")),
-            RecordKind::Publish(name, value, described) => {
-                let (_, shown) =
-                    postcard::take_from_bytes::<(ValueType<'_>, bool)>(world.log().bytes.get(described))
-                        .expect("the node's port encoded it");
-                What::Publish(
-                    text(name),
-                    world.log().bytes.get(value).into(),
-                    String::from_utf8_lossy(shown).into(),
-                )
-            }
-            RecordKind::Boot(address) => What::Boot(address),
-            RecordKind::Crash => What::Crash,
-            RecordKind::Kept(names) => {
-                let [kept, lost] =
-                    postcard::from_bytes(world.log().bytes.get(names)).expect("the world encoded them");
-                What::Kept { kept, lost }
-            }
-            RecordKind::Order(count) => What::Order(count),
-            RecordKind::Choice(chosen) => What::Choice(text(chosen)),
-            RecordKind::Signal(signal) => What::Signal(signal),
-            RecordKind::Exit(exit) => What::Exit(exit),
-            RecordKind::Return => What::Exit(seedbed_format::Exit::Status(0)),
-            RecordKind::Killed(unsynced) => What::Killed(unsynced),
-            RecordKind::DiskFault(fault, duration) => What::DiskFault(fault, duration),
-            RecordKind::SyncFailed(_) => What::SyncFailed,
-            RecordKind::Forge(slot, forgery) => What::Forge(datagram(slot), forgery),
-            RecordKind::StreamFault(slot, fault) => What::StreamFault(datagram(slot), fault),
-            RecordKind::StreamNews(news) => What::StreamNews(news),
-            RecordKind::Machine(change) => What::Machine(change),
-            RecordKind::CommandLost => What::CommandLost,
-            RecordKind::PortClosed(address) => What::PortClosed(address),
-            RecordKind::Stall { description, backtrace } => {
-                let (thread, stall) =
-                    postcard::from_bytes(world.log().bytes.get(description)).expect("the world encoded it");
-                What::Stall { thread, stall, location: world.host.locate(world.log().bytes.get(backtrace)) }
-            }
-            RecordKind::EndOfStall(thread) => What::EndOfStall(text(thread)),
-            RecordKind::Busy(time, thread) => What::Busy(time, thread.map(text)),
-            RecordKind::Wipe => What::Wipe,
-            RecordKind::Pause => What::Pause,
-            RecordKind::Resume => What::Resume,
-            RecordKind::Partition(index, _) => {
-                let cut = world.network.cuts().get(index);
-                What::Partition { from: cut.from.clone(), to: cut.to.clone(), one_way: cut.one_way }
-            }
-            RecordKind::Heal(_) => What::Heal,
-            RecordKind::WindowOpen(name) => What::WindowOpen(text(name)),
-            RecordKind::CheckHeld(name) => What::CheckHeld(text(name)),
-            RecordKind::CheckFailed(name) => What::CheckFailed(text(name)),
+/// `message` is the text of a command or an event. A send has its payload only with `payloads`.
+pub(crate) fn describe(kind: RecordKind, message: &dyn Debug, payloads: bool, world: &World) -> What {
+    let datagram = |slot| world.network.flight(slot).datagram;
+    let text = |span| world.log().bytes.text(span).to_owned();
+    match kind {
+        RecordKind::Send(slot) if payloads => {
+            What::Send(datagram(slot), world.network.flight(slot).payload.clone())
         }
+        RecordKind::Send(slot) => What::Send(datagram(slot), Vec::new()),
+        RecordKind::Deliver(slot) => What::Deliver(datagram(slot)),
+        RecordKind::Drop(slot, loss) => What::Drop(datagram(slot), loss),
+        RecordKind::Duplicate(slot) => What::Duplicate(datagram(slot)),
+        RecordKind::Delay(slot, latency) => What::Delay(datagram(slot), latency),
+        RecordKind::Queue(slot, direction, wait) => What::Queue(datagram(slot), direction, wait),
+        RecordKind::Hold(slot) => What::Hold(datagram(slot)),
+        RecordKind::Timer(token, peer) => What::Timer(token, peer),
+        RecordKind::Synced(_) => What::Synced,
+        RecordKind::Command(_) => What::Command(format!("{message:?}")),
+        RecordKind::Event(_) => What::Event(format!("{message:?}")),
+        RecordKind::Publish(name, value, described) => {
+            let (_, shown) =
+                postcard::take_from_bytes::<(ValueType<'_>, bool)>(world.log().bytes.get(described))
+                    .expect("the node's port encoded it");
+            What::Publish(
+                text(name),
+                world.log().bytes.get(value).into(),
+                String::from_utf8_lossy(shown).into(),
+            )
+        }
+        RecordKind::Boot(address) => What::Boot(address),
+        RecordKind::Crash => What::Crash,
+        RecordKind::Kept(names) => {
+            let [kept, lost] =
+                postcard::from_bytes(world.log().bytes.get(names)).expect("the world encoded them");
+            What::Kept { kept, lost }
+        }
+        RecordKind::Order(count) => What::Order(count),
+        RecordKind::Choice(chosen) => What::Choice(text(chosen)),
+        RecordKind::Signal(signal) => What::Signal(signal),
+        RecordKind::Exit(exit) => What::Exit(exit),
+        RecordKind::Return => What::Exit(seedbed_format::Exit::Status(0)),
+        RecordKind::Killed(unsynced) => What::Killed(unsynced),
+        RecordKind::DiskFault(fault, duration) => What::DiskFault(fault, duration),
+        RecordKind::SyncFailed(_) => What::SyncFailed,
+        RecordKind::Forge(slot, forgery) => What::Forge(datagram(slot), forgery),
+        RecordKind::StreamFault(slot, fault) => What::StreamFault(datagram(slot), fault),
+        RecordKind::StreamNews(news) => What::StreamNews(news),
+        RecordKind::Machine(change) => What::Machine(change),
+        RecordKind::CommandLost => What::CommandLost,
+        RecordKind::PortClosed(address) => What::PortClosed(address),
+        RecordKind::Stall { description, backtrace } => {
+            let (thread, stall) =
+                postcard::from_bytes(world.log().bytes.get(description)).expect("the world encoded it");
+            What::Stall { thread, stall, location: world.host.locate(world.log().bytes.get(backtrace)) }
+        }
+        RecordKind::EndOfStall(thread) => What::EndOfStall(text(thread)),
+        RecordKind::Busy(time, thread) => What::Busy(time, thread.map(text)),
+        RecordKind::Wipe => What::Wipe,
+        RecordKind::Pause => What::Pause,
+        RecordKind::Resume => What::Resume,
+        RecordKind::Partition(index, _) => {
+            let cut = world.network.cuts().get(index);
+            What::Partition { from: cut.from.clone(), to: cut.to.clone(), one_way: cut.one_way }
+        }
+        RecordKind::Heal(_) => What::Heal,
+        RecordKind::WindowOpen(name) => What::WindowOpen(text(name)),
+        RecordKind::CheckHeld(name) => What::CheckHeld(text(name)),
+        RecordKind::CheckFailed(name) => What::CheckFailed(text(name)),
     }
 }

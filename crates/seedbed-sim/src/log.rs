@@ -7,9 +7,10 @@ use crate::dice::mix;
 use crate::flights::Flight;
 use crate::log_hash::{LogHash, fold};
 use crate::occurrences::Occurrences;
-use crate::record::{LogRecord, RecordKind, TAGS};
+use crate::record::{LogRecord, OUTPUT_TAGS, RecordKind, TAGS};
+use seedbed_format::deed::Labels;
 use seedbed_format::streams::TcpHeader;
-use seedbed_format::{Exit, VirtualTime};
+use seedbed_format::{Exit, Label, VirtualTime};
 use seedbed_machine::address;
 use seedbed_machine::bytes::{Bytes, Span};
 use seedbed_machine::encoding::encode;
@@ -30,6 +31,8 @@ pub(crate) struct Log {
     /// The length of all payloads that have been sent.
     pub bytes_sent: u64,
     pub hash: LogHash,
+    /// See [`Labels::digest`]. It is kept only if the attempt asks for it.
+    pub labels: Option<u64>,
     /// The position just after the entry that monitors are being shown, or were shown last. It goes back while a
     /// new monitor is shown the entries from before it was added.
     pub shown: Cell<usize>,
@@ -54,6 +57,7 @@ impl Log {
             counts: [0; TAGS],
             bytes_sent: 0,
             hash: LogHash::new(),
+            labels: None,
             shown: Cell::new(0),
             past_time: Cell::new(None),
             occurrences: Occurrences::default(),
@@ -78,6 +82,11 @@ impl Log {
         self.counts[tag] += 1;
         if let (RecordKind::Send(_), Some(flight)) = (record.kind, flight) {
             self.bytes_sent += flight.payload.len() as u64;
+            if let Some(digest) = &mut self.labels {
+                let Label { kind, part, parts, .. } = flight.datagram.label;
+                *digest =
+                    fold(mix(*digest, u16::from_le_bytes([part, parts]).into()), kind.name().as_bytes());
+            }
         }
         self.hash.push([tag as u64 | u64::from(record.node.0) << 32, record.time.0, record.id.0, detail]);
         self.occurrences.observe(&record, flight.map(|flight| &flight.datagram));
@@ -123,6 +132,11 @@ impl Log {
             | RecordKind::CheckFailed(bytes) => fold(0, of(bytes)),
             _ => 0,
         }
+    }
+
+    /// See [`Ending::labels`](seedbed_format::Ending::labels).
+    pub fn labels(&self) -> Option<Labels> {
+        Some(Labels { digest: self.labels?, outputs: OUTPUT_TAGS.iter().map(|&tag| self.counts[tag]).sum() })
     }
 
     /// The position before the oldest entry that is still kept.

@@ -94,6 +94,8 @@ pub(crate) const COUNTED: [(usize, &str); 2] = [(2, "datagrams lost"), (5, "data
 
 pub(crate) const SEND_TAG: usize = 0;
 pub(crate) const COMMAND_TAG: usize = 8;
+/// Those of sends, events, published values and the two kinds of exit.
+pub(crate) const OUTPUT_TAGS: [usize; 5] = [SEND_TAG, 9, 10, 29, 37];
 pub(crate) const TAGS: usize = 40;
 
 impl RecordKind {

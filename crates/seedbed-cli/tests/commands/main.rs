@@ -47,5 +47,7 @@ mod ticking;
 mod trials;
 mod twin_doubts;
 mod twin_draws;
+mod twin_limits;
+mod twin_programs;
 mod twins;
 mod workflow;

@@ -119,33 +119,33 @@ fn run(project: &Project, more: &str) -> Said {
     project.sh(&format!("seedbed run tellers --build edited --against build --json --jobs 2 {more}"))
 }
 
-/// The edit has no answer, beside a refactoring or not, and the report names `kind`.
-fn has_no_answer(edits: u8, kind: &str) {
+/// The edit gives this status, beside a refactoring or not, and the report names `kind`.
+fn gives(status: i32, edits: u8, kind: &str) {
     let project = Project::new();
     for beside in [REFACTORED, 0] {
         edit(&project, edits | beside);
-        run(&project, "--seeds 0..60").exits(106).says(kind);
+        run(&project, "--seeds 0..60").exits(status).says(kind);
     }
 }
 
 #[test]
 fn another_peer_is_not_green() {
-    has_no_answer(MISADDRESSES, "`datagram Note`");
+    gives(106, MISADDRESSES, "`datagram Note`");
 }
 
 #[test]
 fn a_number_that_moves_both_ways_is_not_green() {
-    has_no_answer(MISCOUNTS, "`event Read: the number after micros`");
+    gives(106, MISCOUNTS, "`event Read: the number after micros`");
 }
 
 #[test]
-fn one_output_in_place_of_another_is_not_green_although_both_recur() {
-    has_no_answer(TAKES_THE_OTHER_SIDE, "`event Took`");
+fn one_variant_in_place_of_another_is_a_change_although_both_recur() {
+    gives(105, TAKES_THE_OTHER_SIDE, "`event Took: the variant = Right`");
 }
 
 #[test]
-fn a_tuple_in_another_order_is_not_green() {
-    has_no_answer(LISTS_BACKWARDS, "`event Has: its order`");
+fn a_tuple_in_another_order_is_a_change() {
+    gives(105, LISTS_BACKWARDS, "`event Has: the variant in place 2 = Left`");
 }
 
 #[test]
@@ -163,16 +163,20 @@ fn a_number_that_the_old_build_draws_may_differ_but_not_lean() {
 }
 
 #[test]
-fn a_key_that_the_old_build_draws_may_differ() {
+fn a_key_that_the_old_build_draws_may_differ_and_a_number_beside_it_may_not() {
     let project = project_with(REFACTORED);
     run(&project, "--seeds 0..60 --set habit=seals").exits(0).says("`event Sealed: the text`");
+    edit(&project, REFACTORED | MISCOUNTS);
+    run(&project, "--seeds 0..60 --set habit=seals")
+        .exits(105)
+        .says("less `event Sealed: the number in place 2`");
 }
 
 #[test]
-fn datagrams_to_one_address_may_change_places_only_if_the_old_build_draws_their_order() {
-    has_no_answer(SIGNS_OFF_BACKWARDS, "their order to one address");
+fn datagrams_to_one_address_that_change_places_are_not_green_even_if_their_order_is_drawn() {
+    gives(106, SIGNS_OFF_BACKWARDS, "their order to one address");
     run(&project_with(REFACTORED), "--seeds 0..60 --set habit=shuffles")
-        .exits(0)
+        .exits(106)
         .says("their order to one address");
 }
 

@@ -53,6 +53,10 @@ impl Node for Reporter {
     }
 
     fn on_command(&mut self, cx: &mut Context<Event>, (form, seed): Self::Command) {
+        if form == "jittered" {
+            let [jitter] = cx.random();
+            cx.set_timer(millis(100 + u64::from(jitter)), if has(MISCOUNTS) { 0 } else { 7 });
+        }
         if has(DRAWS_MORE) {
             cx.random::<8>();
         }
@@ -65,6 +69,7 @@ impl Node for Reporter {
         match &*form {
             "list" => cx.emit(&Event::Listed(vec![key, copies])),
             "map" => cx.publish("held", &HashMap::from([(1u32, key), (2, copies), (3, 7)])),
+            "jittered" => cx.emit(&Event::Stored { value: key }),
             "later" => {
                 cx.emit(&Event::Stored { value: key });
                 cx.set_timer(millis(100), copies.into());
@@ -165,14 +170,19 @@ fn a_drawn_value_excuses_no_other_of_its_list_its_map_or_its_field() {
 }
 
 #[test]
+fn a_drawn_value_excuses_none_that_no_salt_reaches() {
+    let project = project_with(DRAWS_MORE);
+    run(&project, "reporter --set form=jittered").exits(0);
+    edit(&project, DRAWS_MORE | MISCOUNTS);
+    run(&project, "reporter --set form=jittered").exits(106).says("`event Stored: the number after value`");
+}
+
+#[test]
 fn coins_and_short_keys_may_be_drawn_anew() {
     let project = project_with(DRAWS_MORE);
-    // Some lists of coins are the old ones in another order. That has no answer, since a wrong ranking looks the same.
-    let coins = run(&project, "reporter --set form=coins").says("draws `event Tossed: the number` at random");
-    assert_eq!(
-        coins.exits(106).last("summary")["twins"]["undecided"][0]["subject"],
-        "event Tossed: its order"
-    );
+    // Coins may fall as the old ones did, in another order or not, so no salt need show each of them to be drawn.
+    let coins = run(&project, "reporter --set form=coins");
+    assert!([0, 106].contains(&coins.status) && coins.all("change").is_empty(), "{coins:?}");
     run(&project, "reporter --set form=base64").exits(0).says("draws `event Session");
 }
 

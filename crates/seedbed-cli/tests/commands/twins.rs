@@ -192,6 +192,9 @@ fn a_change_is_shrunk_told_replayed_and_accepted_and_then_hides_no_other() {
     project.sh(&format!("{replay} --build build")).exits(2).says("wrong build");
     project.sh(&format!("{replay} --adapt --build build")).exits(106);
     project.sh(said.offered("view")).exits(0);
+    for command in ["log", "shrink"] {
+        project.sh(&replay.replace("replay", command)).exits(2).says("the file of a change");
+    }
 
     accept(&project, &said, "");
     assert_eq!(

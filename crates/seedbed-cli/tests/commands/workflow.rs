@@ -15,11 +15,13 @@ api*/runs/[13]/*) echo 77 ;;
 esac
 "#;
 
+fn workflow() -> String {
+    fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/github-workflow.yml")).unwrap()
+}
+
 /// A project whose file `step` is the script of the step with this name.
 fn project_with_step(name: &str) -> Project {
-    let project = Project::new();
-    let workflow = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/github-workflow.yml");
-    let workflow = fs::read_to_string(workflow).unwrap();
+    let (project, workflow) = (Project::new(), workflow());
     let step = workflow.split_once(&format!("name: {name}")).unwrap().1.split_once("run: |").unwrap().1;
     fs::write(project.path("step"), step.split("\n\n").next().unwrap()).unwrap();
     project
@@ -64,4 +66,12 @@ fn until_a_night_is_green_the_oldest_that_compiles_is_the_last_good_build() {
     assert_eq!(found, ["", "", "2\n", "3\n"]);
     assert_eq!(fs::read_to_string(project.path("suite.toml")).unwrap(), "4\n");
     last_good("RED=3 GOOD=night1", 1);
+
+    // A pull request rests on the first parent of its merge, wherever it was branched off.
+    let merge = "git checkout night2 && git -c user.name=a -c user.email=a@b commit --allow-empty -m pull && git tag pull \
+                 && git checkout night4 && git -c user.name=a -c user.email=a@b merge --no-ff -m merge pull";
+    project.sh(merge).exits(0);
+    let workflow = workflow();
+    let good = workflow.split_once("GOOD: ${{ github.event_name == 'pull_request' && '").unwrap().1;
+    assert_eq!(last_good(&format!("GOOD='{}'", good.split('\'').next().unwrap()), 0), "4\n");
 }

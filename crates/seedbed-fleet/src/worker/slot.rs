@@ -119,20 +119,17 @@ impl Started {
         Ok(Self { runner, executable: executable.clone(), against: None, cancel: cancel.clone(), limits })
     }
 
-    /// Gives the verdict of a task that has a last good build its twin.
-    ///
     /// A twin's reason is saved for good, so it must not be this machine's fault. If that build does not start here, the
     /// job ends as it would for the other build, and goes to another worker.
-    fn with_twin(
+    fn check_twin(
         &mut self,
-        mut result: JobResult,
+        result: JobResult,
         task: &SlotTask,
         options: &Options,
     ) -> Result<JobResult, Error> {
-        if let (JobResult::Verdict { verdict, .. }, Some(old)) = (&mut result, &task.against) {
+        if let (JobResult::Verdict { verdict, .. }, Some(old)) = (&result, &task.against) {
             self.against = Some(old.clone());
-            let twin = self.runner.twin(&old.build, &task.lease.run)?;
-            if matches!(twin, Twin::NotCompared(_)) {
+            if matches!(verdict.twin, Some(Twin::NotCompared(_))) {
                 match Runner::start(&old.build, options_for(task, options)) {
                     Err(Error::Protocol(path, error)) => {
                         return Ok(not_started("the last good build", &path, error));
@@ -140,7 +137,6 @@ impl Started {
                     started => drop(started?),
                 }
             }
-            add_twin(verdict, twin);
         }
         Ok(result)
     }
@@ -183,9 +179,9 @@ fn execute(
                 let dispute = runner.continue_dispute(&task.lease.run, Dispute::clone(dispute));
                 dispute.map(|dispute| JobResult::Disputed(dispute.into()))
             }
-            None => run(runner, &task.lease, &tell),
+            None => run(runner, &task.lease, task.against.as_deref(), &tell),
         });
-        let result = result.and_then(|result| started.with_twin(result, task, options));
+        let result = result.and_then(|result| started.check_twin(result, task, options));
         usage = started.runner.take_usage();
         // A sweep of a build that is too old has every try refused, and must not start it for each.
         if result
@@ -234,7 +230,12 @@ fn not_started(name: &str, build: &Path, error: ProtocolError) -> JobResult {
     JobResult::NotStarted { id: fastrand::u64(..), reason }
 }
 
-fn run(runner: &mut Runner, lease: &Lease, tell: impl Fn(Notice)) -> Result<JobResult, Error> {
+fn run(
+    runner: &mut Runner,
+    lease: &Lease,
+    old: Option<&ReadyBuild>,
+    tell: impl Fn(Notice),
+) -> Result<JobResult, Error> {
     let alarm = |alarm| tell(Notice::Alarm(alarm));
     let on_shrunk = &|trace: Trace| {
         EarlyFile::new(lease.job.sweep, lease.job.run, &trace).into_iter().map(Notice::File).for_each(&tell)
@@ -259,6 +260,10 @@ fn run(runner: &mut Runner, lease: &Lease, tell: impl Fn(Notice)) -> Result<JobR
     if lease.job.is_audit() && judged.verdict.outcome == RunOutcome::Pass {
         judged = raising_any_difference(runner, lease, alarm, |runner| runner.check_unshared(judged))?;
     }
+    if let Some(old) = old {
+        judged = raising_any_difference(runner, lease, alarm, |runner| runner.twin(&old.build, judged))?;
+    }
+    let twin = judged.verdict.twin.take();
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());
         let reason = format!(
@@ -267,6 +272,7 @@ fn run(runner: &mut Runner, lease: &Lease, tell: impl Fn(Notice)) -> Result<JobR
         return Err(Error::unfinished(reason));
     }
     cut_to_fit(&mut judged.verdict);
+    twin.into_iter().for_each(|twin| add_twin(&mut judged.verdict, twin));
     Ok(JobResult::verdict(judged.verdict, judged.file))
 }
 

@@ -39,8 +39,8 @@ struct Rate {
 impl ForkPlan {
     pub(crate) fn new(attempt: &Attempt, terms: &Terms) -> Self {
         let is_trial = attempt.give_up_at != VirtualTime::NEVER || attempt.wants_path;
-        let shows_output =
-            terms.log_filter.is_some() || attempt.log.as_ref().is_some_and(|filter| filter.output);
+        let shows_output = terms.log_filter.is_some()
+            || attempt.log.as_ref().is_some_and(|filter| filter.output || filter.deeds);
         let stays_whole = is_trial || shows_output || hindsight::is_watching() || coverage::has_counters();
         Self { sharding: if stays_whole { Sharding::None } else { terms.sharding }, rate: Rate::default() }
     }

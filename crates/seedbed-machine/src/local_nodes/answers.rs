@@ -126,6 +126,10 @@ impl Nodes for LocalNodes {
         }
     }
 
+    fn draws(&self, node: NodeId) -> u64 {
+        self.nodes[node.index()].draws
+    }
+
     fn summary(&self, node: NodeId) -> Summary {
         let machine = &self.nodes[node.index()];
         let Some(boot) = &machine.hosted else { return Summary::DOWN };

@@ -24,6 +24,8 @@ struct LocalNode {
     stack: Option<SharedStack>,
     /// How many timers this boot has set.
     timers: u64,
+    /// See [`Nodes::draws`].
+    draws: u64,
     /// Whether it is down, or its latest turn ended in an exit or a failure.
     has_ended: bool,
     /// Its boot, with its own timer as the input.
@@ -42,6 +44,8 @@ struct LocalNode {
 struct Progress {
     event: EventId,
     drawn: u64,
+    /// Those, and the entropy that it has taken from the system.
+    taken: u64,
     stalls: Option<Vec<Stall>>,
 }
 
@@ -73,13 +77,22 @@ impl LocalNodes {
     #[inline]
     fn start_turn(&mut self, turn: Turn<'_>, host: &mut dyn BootHost) {
         self.effects.clear();
-        let start =
-            Progress { event: turn.id, drawn: 0, stalls: self.nodes[turn.node.index()].stalls.take() };
+        let start = Progress {
+            event: turn.id,
+            drawn: 0,
+            taken: 0,
+            stalls: self.nodes[turn.node.index()].stalls.take(),
+        };
         self.run(turn, start, host);
     }
 
     /// Runs a node until its turn is over, or it halts.
-    fn run(&mut self, turn: Turn<'_>, Progress { event, drawn, stalls }: Progress, host: &mut dyn BootHost) {
+    fn run(
+        &mut self,
+        turn: Turn<'_>,
+        Progress { event, drawn, taken, stalls }: Progress,
+        host: &mut dyn BootHost,
+    ) {
         let Turn { node, boot, id, now, conditions, may_exit, skew, input } = turn;
         let LocalNode {
             program,
@@ -87,6 +100,7 @@ impl LocalNodes {
             disk,
             stack,
             timers,
+            draws,
             has_ended,
             model_turn,
             latest_turn,
@@ -125,9 +139,15 @@ impl LocalNodes {
         let activation = Activation { node, boot: boot.number, event: Some(id), now, skew, entropy };
         let hosted = hosted.get_or_insert_with(|| host.new_boot(activation));
         let failure = hosted.activate(activation, program, input, &mut port).err();
+        // A turn's words follow from its ids, so how many it has taken says which they are.
+        let (before, taken) = (taken, port.drawn.wrapping_add(hosted.entropy_used()));
+        if taken != before {
+            let key = mix(boot.id.0, event.0);
+            *draws = draws.wrapping_add(mix(key, taken)).wrapping_sub(mix(key, before));
+        }
         let drawn = port.drawn;
         effects.failure = failure;
-        *halted = effects.is_halted.then_some(Progress { event, drawn, stalls });
+        *halted = effects.is_halted.then_some(Progress { event, drawn, taken, stalls });
         *has_ended = effects.failure.is_some() || effects.has_exited();
         if let Input::Boot = input {
             *calendar_lead = hosted.calendar_lead();

@@ -47,7 +47,7 @@ impl Reporter {
         self.print(&line)
     }
 
-    /// Notes whether the last good build `fails` the example of a group, whose failure had `signature` before it was shrunk.
+    /// Notes whether the last good build `fails` as a group does, whose failure had `signature` before it was shrunk.
     pub fn old_build(&mut self, group: GroupId, signature: GroupId, fails: Result<bool, String>) {
         self.tally.twins.iter_mut().for_each(|twins| twins.set_old_build(group, signature, fails.clone()));
     }

@@ -1,7 +1,7 @@
 //! Which differences lean one way over many runs.
 //!
-//! Runs that share a seed draw alike, so each seed of a scenario has one vote on each kind of output: its first difference in that kind has more of it, or less. If the builds
-//! only do the same things in another order, that is the toss of a coin. The *odds* are the likelihood of the votes under
+//! Runs that share a seed draw alike, whatever their scenarios, so each seed has one vote on each kind of output: its
+//! first difference in that kind has more of it, or less. If the builds only do the same things in another order, that is the toss of a coin. The *odds* are the likelihood of the votes under
 //! a coin of unknown bias (Jeffreys' prior), against that under a fair one. By Ville's inequality a fair coin ever reaches
 //! odds of N once in N nights, however often they are looked at. The bar rises with the number of kinds, so a thousand kinds
 //! together give a false alarm at most seven times as often as one.
@@ -88,8 +88,8 @@ pub(crate) struct Count {
     pub seen: Vec<Seen>,
     places: BTreeMap<Difference, usize>,
     kinds: BTreeMap<String, usize>,
-    /// For each seed and scenario, the differences of its runs, in the order of their numbers.
-    voters: BTreeMap<(u64, String), Vec<(u64, usize)>>,
+    /// For each seed, the differences of its runs, in the order of their numbers.
+    voters: BTreeMap<u64, Vec<(u64, usize)>>,
     /// How many runs had any, now and at the last count.
     pub runs: u64,
     runs_counted: u64,
@@ -114,7 +114,7 @@ impl Count {
         let list = Vec::from_iter(places.iter().copied().flatten());
         BTreeSet::from_iter(&list).into_iter().for_each(|&place| self.seen[place].runs += 1);
         if !list.is_empty() {
-            let own = self.voters.entry((run.seed, run.scenario.clone())).or_default();
+            let own = self.voters.entry(run.seed).or_default();
             own.extend(list.into_iter().map(|place| (number, place)));
             own.sort_by_key(|&(number, _)| number);
             self.runs += 1;

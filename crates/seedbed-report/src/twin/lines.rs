@@ -25,9 +25,9 @@ impl OldBuild {
     /// Whether it has the failure, if that is known.
     pub fn has_it(&self) -> Option<bool> {
         match self {
-            Self::Fails | Self::FailsAlike(_) => Some(true),
+            Self::Fails => Some(true),
             Self::DoesNot => Some(false),
-            Self::Unknown(_) => None,
+            Self::FailsAlike(_) | Self::Unknown(_) => None,
         }
     }
 }
@@ -35,21 +35,18 @@ impl OldBuild {
 impl fmt::Display for OldBuild {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Fails => write!(f, "the last good build has it too: it fails this example in the same way"),
+            Self::Fails => write!(f, "the last good build has it too"),
             Self::FailsAlike(runs) => {
+                let runs = counted(*runs, "run");
                 write!(
                     f,
-                    "the last good build has a failure like it in {}, though not in this example",
-                    counted(*runs, "run")
+                    "the last good build may have it: {runs} had a failure like it, which may be another bug"
                 )
             }
-            Self::DoesNot => write!(f, "the last good build does not have it, in this example or in any run"),
-            Self::Unknown(why) => {
-                write!(
-                    f,
-                    "no run of the last good build had it, and this example could not be tried there: {why}"
-                )
+            Self::DoesNot => {
+                write!(f, "the last good build does not have it, near this example or in any run")
             }
+            Self::Unknown(why) => write!(f, "whether the last good build has it is not known: {why}"),
         }
     }
 }

@@ -27,6 +27,9 @@ use crate::text::counted;
 const EXAMPLE_RUNS_MAX: usize = 4;
 /// How many distinct reasons for not comparing a run are kept.
 const REASONS_MAX: usize = 20;
+/// Why a twin may not be [whole](Twins::is_whole).
+const TOO_MANY: &str = "the builds differ in more ways than a run lists; compare one edit at a time";
+const OLD_TWIN: &str = "seedbed 0.6.0 compared only a part of each run; sweep again with this release";
 
 /// A difference that leans one way, and that wants an example.
 #[derive(Clone, Debug)]
@@ -60,13 +63,13 @@ pub(crate) struct Example {
 /// Whether the last good build has a group's failure too.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum OldBuild {
-    /// It fails the group's example in the same way.
+    /// A schedule gives it a failure of that group.
     Fails,
-    /// It passes the example, but so many of its runs have a failure with that signature.
-    FailsAlike(u64),
-    /// It does neither.
+    /// A search has ruled that out.
     DoesNot,
-    /// The example could not be tried on it, for this reason.
+    /// A search has not found it, but so many of its runs have a failure with that signature. That may be another bug.
+    FailsAlike(u64),
+    /// Neither could be shown, for this reason.
     Unknown(String),
 }
 
@@ -119,18 +122,26 @@ impl TwinTally {
                 let failures = twins.old_failures.iter().filter(|_| !is_planted);
                 failures.for_each(|&id| *self.old_failures.entry(id).or_default() += 1);
                 self.add_compared(number, run, twins);
+                if !twins.is_whole {
+                    self.add_not_compared(
+                        number,
+                        if twins.differences.len() < Twins::LISTED_MAX { OLD_TWIN } else { TOO_MANY },
+                    );
+                }
             }
-            Twin::NotCompared(why) => {
-                let has_room = self.not_compared.len() < REASONS_MAX || self.not_compared.contains_key(why);
-                let why = if has_room { why } else { "other reasons" };
-                let (runs, first) = self.not_compared.entry(why.into()).or_insert((0, number));
-                (*runs, *first) = (*runs + 1, number.min(*first));
-            }
+            Twin::NotCompared(why) => self.add_not_compared(number, why),
         }
         if self.count.is_due() {
             self.find_changes();
         }
         true
+    }
+
+    fn add_not_compared(&mut self, number: u64, why: &str) {
+        let has_room = self.not_compared.len() < REASONS_MAX || self.not_compared.contains_key(why);
+        let why = if has_room { why } else { "other reasons" };
+        let (runs, first) = self.not_compared.entry(why.into()).or_insert((0, number));
+        (*runs, *first) = (*runs + 1, number.min(*first));
     }
 
     fn add_compared(&mut self, number: u64, run: &Run, twins: &Twins) {
@@ -203,7 +214,7 @@ impl TwinTally {
         Some(place)
     }
 
-    /// Notes whether the last good build fails the example of a group, whose failure had `signature` before it was shrunk.
+    /// Notes whether the last good build has the bug of a group, whose failure had `signature` before it was shrunk.
     pub fn set_old_build(&mut self, group: GroupId, signature: GroupId, fails: Result<bool, String>) {
         let answer = match (fails, self.old_failures.get(&signature)) {
             (Ok(true), _) => OldBuild::Fails,
@@ -281,7 +292,7 @@ impl TwinTally {
                 .chain(offered)
                 .chain(of.subjects().map(|(it, _)| Difference::id_of_subject(it)))
                 .next();
-            let gap = of.gap(scenario, entry).filter(|_| !may_hide);
+            let gap = entry.and_then(|entry| of.gap(scenario, entry)).filter(|_| !may_hide);
             gaps.extend(gap.map(|gap| (format!("twins of {scenario}"), gap)));
         }
         gaps

@@ -2,26 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seedbed_format::{AcceptedChange, Difference, GroupId, Redrawn, Twins};
+use seedbed_format::{AcceptedChange, Difference, GroupId, Twins};
 
 use super::count::RUNS_MIN;
 
 /// A family of outputs must be compared in [`RUNS_MIN`] runs, or in one of so many that have it.
 const FAMILY_DIVISOR: u64 = 10;
-/// Of all outputs, one in so many must be compared.
-const OUTPUTS_DIVISOR: u64 = 100;
 
 #[derive(Debug, Default)]
 pub(super) struct Reach {
     pub runs: u64,
     pub outputs: u64,
     pub compared: u64,
-    /// The outputs that were not compared in runs that had a difference.
-    hidden: u64,
-    /// For each family of outputs, the runs that had it, and those of them in which it was compared.
+    /// The runs in which all of them were.
+    whole_runs: u64,
+    /// For each family of outputs, the other runs that had it, and those of them in which it was compared.
     families: BTreeMap<String, [u64; 2]>,
-    /// For each subject that differed, what other draws made of it in the old build.
-    subjects: BTreeMap<String, Redrawn>,
+    /// For each subject that differed, whether every run that had it has excused it.
+    subjects: BTreeMap<String, bool>,
     /// The accepted ids that its runs had.
     pub accepted: BTreeSet<GroupId>,
 }
@@ -33,17 +31,16 @@ impl Reach {
         self.runs += 1;
         self.outputs = self.outputs.saturating_add(twins.outputs);
         self.compared = self.compared.saturating_add(compared);
-        if !differences.is_empty() {
-            self.hidden = self.hidden.saturating_add(twins.outputs - compared);
+        if compared == twins.outputs {
+            self.whole_runs += 1;
         }
-        for (family, &is_compared) in &twins.families {
+        for (family, &is_compared) in twins.families.iter().filter(|_| compared < twins.outputs) {
             let [runs, compared] = self.families.entry(family.clone()).or_default();
             (*runs, *compared) = (*runs + 1, *compared + u64::from(is_compared));
         }
         let subjects = BTreeSet::from_iter(differences.iter().flat_map(|it| it.subjects()));
         for &subject in &subjects {
-            let redrawn = twins.drawn.get(subject).copied().unwrap_or_default();
-            self.subjects.entry(subject.into()).or_default().add(redrawn);
+            *self.subjects.entry(subject.into()).or_insert(true) &= twins.excused.contains(subject);
         }
         if !accepted.is_empty() {
             let ids = differences.iter().map(|it| it.id());
@@ -59,17 +56,18 @@ impl Reach {
 
     /// Each subject in which a run differed, and whether the old build draws it at random.
     pub fn subjects(&self) -> impl Iterator<Item = (&str, bool)> {
-        self.subjects.iter().map(|(subject, redrawn)| (&**subject, redrawn.is_drawn()))
+        self.subjects.iter().map(|(subject, &is_drawn)| (&**subject, is_drawn))
     }
 
-    /// What could not be compared, unless that is little. `entry` is the id of one that could accept it.
-    pub fn gap(&self, scenario: &str, entry: Option<GroupId>) -> Option<String> {
+    /// What lies behind its differences, unless that is little. `entry` is the id of one that could accept it.
+    pub fn gap(&self, scenario: &str, entry: GroupId) -> Option<String> {
         let is_missed = |[runs, compared]: [u64; 2]| {
+            let compared = compared + self.whole_runs;
             runs >= RUNS_MIN && compared < RUNS_MIN && compared * FAMILY_DIVISOR < runs
         };
         let missed = self.families.iter().filter(|&(_, &runs)| is_missed(runs));
         let missed = Vec::from_iter(missed.map(|(family, _)| format!("`{family}`")));
-        let what = if self.compared < self.outputs / OUTPUTS_DIVISOR || self.hidden > self.outputs / 2 {
+        let what = if self.outputs - self.compared > self.outputs / 2 {
             let share = self.compared as f64 * 100.0 / self.outputs as f64;
             format!("only {share:.1}% of what the nodes of {scenario} did was")
         } else if !missed.is_empty() {
@@ -77,12 +75,9 @@ impl Reach {
         } else {
             return None;
         };
-        Some(match entry {
-            None => format!("{what} compared, since the two builds' nodes are given other inputs"),
-            Some(id) => format!(
-                "{what} compared, since the builds part at differences that may hide others; compare with a build that \
-                 has only those that are meant, or add `hides_rest = true` to an entry for {id}"
-            ),
-        })
+        Some(format!(
+            "{what} compared, since the builds part at differences that may hide others; compare with a build that has \
+             only those that are meant, or add `hides_rest = true` to an entry for {entry}"
+        ))
     }
 }

@@ -11,7 +11,7 @@ fn difference(occasion: &str, kind: &str, more: bool) -> Difference {
 
 fn twins(differences: impl IntoIterator<Item = Difference>) -> Twins {
     let differences = differences.into_iter().map(|it| (it, 0)).collect();
-    Twins { differences, outputs: 100, compared: 50, ..Twins::default() }
+    Twins { differences, is_whole: true, outputs: 100, compared: 50, ..Twins::default() }
 }
 
 /// The tally of so many runs, which accepts these changes.
@@ -152,8 +152,7 @@ fn what_was_hardly_compared_is_a_gap() {
     let gap = |twins: Twins| night(100, &[&meant], |_| twins.clone()).gaps(100).pop().map(|(_, gap)| gap);
     assert_eq!(gap(twins([meant.clone()])), None);
     assert!(gap(Twins { compared: 49, ..twins([meant.clone()]) }).unwrap().contains("hides_rest"));
-    assert!(gap(Twins { compared: 0, ..twins([]) }).unwrap().contains("only 0.0%"));
-    assert_eq!(gap(Twins { compared: 5, ..twins([]) }), None);
+    assert!(gap(Twins { is_whole: false, ..twins([]) }).unwrap().contains("0.6.0 compared only a part"));
     let families = BTreeMap::from([("event Evicted".into(), false), ("event Stored".into(), true)]);
     assert!(
         gap(Twins { families, ..twins([meant.clone()]) }).unwrap().contains(", `event Evicted` was hardly")
@@ -240,22 +239,15 @@ fn an_accepted_subject_hides_no_change_of_it() {
 }
 
 #[test]
-fn a_number_may_go_both_ways_only_if_the_old_build_was_seen_to_draw_it() {
+fn a_number_may_go_both_ways_only_if_every_run_has_seen_it_to_be_drawn() {
     let kind = "event Asked: the number";
-    let of = |seen: fn(u64) -> [u64; 3]| {
-        is_green(&night(300, &[], |number| {
-            let [varied, slow, steady] = seen(number);
-            Twins {
-                drawn: [(kind.into(), seedbed_format::Redrawn { varied, slow, steady })].into(),
-                ..twins([difference("a timer", kind, number & 1 == 0)])
-            }
+    let of = |is_excused: fn(u64) -> bool| {
+        is_green(&night(300, &[], |number| Twins {
+            excused: is_excused(number).then(|| kind.into()).into_iter().collect(),
+            ..twins([difference("a timer", kind, number & 1 == 0)])
         }))
     };
-    assert!(of(|number| [(number % 5 == 0).into(), 0, 0]));
-    assert!(of(|number| [1, (number % 16 == 0).into(), (number == 7).into()]));
-    assert!(!of(|number| [1, 0, (number == 7).into()]));
-    assert!(!of(|number| [1, (number % 16 == 0).into(), (number % 5 == 0).into()]));
-    assert!(!of(|_| [0; 3]));
+    assert!(of(|_| true) && !of(|number| number != 7));
 }
 
 #[test]
@@ -271,14 +263,18 @@ fn a_planted_defect_is_no_failure_of_the_old_build() {
         );
         tally.set_old_build(id, id, Ok(false));
         assert_eq!(tally.old_build[&id], expected);
+        assert_eq!(expected.has_it(), is_planted.then_some(false), "a like failure may be another bug");
     }
 }
 
 #[test]
-fn a_seed_has_one_vote_however_many_tables_run_it() {
-    let (mut tally, run) = (night(0, &[], |_| twins([])), Series::new("network", Seeds::only(0)).run(0));
+fn a_seed_has_one_vote_however_many_tables_and_scenarios_run_it() {
+    let mut tally = night(0, &[], |_| twins([]));
     let twin = Twin::Compared(twins([difference("a timer", "datagram Ping", true)]).into());
-    (0..32).for_each(|number| assert!(tally.add(number, &run, &twin, false)));
+    for number in 0..32 {
+        let run = Series::new(&format!("case_{}", number / 2), Seeds::only(0)).run(0);
+        assert!(tally.add(number, &run, &twin, false));
+    }
     tally.settle();
     assert!(tally.changes.is_empty() && tally.gaps(32)[0].1.contains("in 32 runs"));
 }

@@ -1,96 +1,82 @@
-//! An event log, as what each node was given and what it did at each instant.
+//! A stream of deeds, as what each node was given and what it did at each instant.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::mpsc::Receiver;
 
-use seedbed_format::log::{Datagram, Entry, What};
+use seedbed_format::deed::{Act, Deed, Input, Output};
+use seedbed_format::encoding::compact;
 use seedbed_format::{Difference, NodeId, VirtualTime};
 
-use super::wording::first_word;
+use super::naming::noun;
+use crate::error::Error;
+
+/// How much memory the deeds of one build may take at one moment of virtual time.
+pub(super) const WINDOW_BYTES: usize = 64 << 20;
 
 /// All that one node was given and did at one moment of virtual time.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Instant {
-    pub time: VirtualTime,
-    pub node: NodeId,
     /// The position of its first entry.
     pub index: u64,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
-    /// The name of each value that it published, with its place among the outputs.
-    pub published: Vec<(String, usize)>,
+    /// See [`Deed::draws`].
+    pub draws: Option<u64>,
+    /// The node's name, if it has booted.
+    pub name: Option<String>,
     /// Whether a fault may have cut its work short or held a thread up. How far it got then depends on the order of that work.
     pub is_interrupted: bool,
     /// For each thing that had unsynced writes at a crash, how many of them were kept.
     kept: BTreeMap<String, usize>,
-    has_exited: bool,
-}
-
-#[derive(Debug, PartialEq)]
-pub(super) enum Input {
-    Datagram {
-        from: NodeId,
-        sent: VirtualTime,
-        kind: seedbed_format::Kind,
-        part: u8,
-    },
-    Command(String),
-    /// Anything else, with what a report calls it.
-    Other(&'static str, String),
-}
-
-#[derive(Debug, PartialEq)]
-pub(super) enum Output {
-    Datagram(Box<Datagram>),
-    /// What sort of thing it is, such as "event", and its text.
-    Text(&'static str, String),
-}
-
-impl Input {
-    /// What a report calls it.
-    pub fn noun(&self) -> String {
-        match self {
-            Self::Datagram { kind, .. } => format!("a datagram {}", kind.name()).trim_end().into(),
-            Self::Command(text) => format!("a command {}", first_word(text)).trim_end().into(),
-            Self::Other(name, _) => (*name).into(),
-        }
-    }
-}
-
-impl Output {
-    /// See [`seedbed_format::Difference::family`].
-    pub fn family(&self) -> (&'static str, &str) {
-        match self {
-            Self::Datagram(datagram) => ("datagram", datagram.label.kind.name()),
-            Self::Text(sort, text) => (sort, first_word(text)),
-        }
-    }
 }
 
 impl Instant {
-    pub fn empty(time: VirtualTime, node: NodeId, index: u64) -> Self {
-        Self {
-            time,
-            node,
-            index,
-            inputs: Vec::new(),
-            outputs: Vec::new(),
-            published: Vec::new(),
-            is_interrupted: false,
-            kept: BTreeMap::new(),
-            has_exited: false,
+    fn push(&mut self, Deed { index, draws, act, .. }: Deed) {
+        if self.draws.replace(draws).is_none() {
+            self.index = index;
         }
+        let other = |noun: &str, text, interrupts| Input::Other { noun: noun.into(), text, interrupts };
+        let input = match act {
+            Act::Did(output) => return self.outputs.push(output),
+            Act::Given(input) => input,
+            Act::Boot(name, address) => {
+                self.name = Some(name);
+                other("a boot", address.to_string(), false)
+            }
+            // A node that has exited was not given its death.
+            Act::Death(_) if matches!(self.outputs.last(), Some(Output::Exit(_))) => return,
+            Act::Death(text) => other("a fault", text, true),
+            Act::Kept(kept, lost) => {
+                lost.into_iter().for_each(|name| _ = self.kept.entry(name).or_default());
+                return kept.into_iter().for_each(|name| *self.kept.entry(name).or_default() += 1);
+            }
+        };
+        self.is_interrupted |= matches!(input, Input::Other { interrupts: true, .. });
+        self.inputs.push(input);
     }
 
-    /// Whether a crash treated the files that both wrote alike. Files are not compared, so those of only one do not count.
-    pub fn has_kept_as(&self, other: &Self) -> bool {
-        self.kept.iter().all(|(name, count)| other.kept.get(name).is_none_or(|theirs| theirs == count))
+    /// Whether both were given the same. A payload is judged where it is sent, and not again here. Files are not compared,
+    /// so a crash need only treat those alike that both wrote.
+    pub fn has_inputs_of(&self, other: &Self) -> bool {
+        let is_same = |pair| match pair {
+            (&Input::Datagram { from, sent, kind, part, .. }, theirs @ &Input::Datagram { payload, .. }) => {
+                *theirs == Input::Datagram { from, sent, kind, part, payload }
+            }
+            (Input::Command(own), Input::Command(theirs)) => {
+                own.tree == theirs.tree || own.bytes == theirs.bytes
+            }
+            (own, theirs) => own == theirs,
+        };
+        self.inputs.len() == other.inputs.len()
+            && self.inputs.iter().zip(&other.inputs).all(is_same)
+            && self.kept.iter().all(|(name, count)| other.kept.get(name).is_none_or(|theirs| theirs == count))
     }
 
     /// What the node was given, as a noun.
     pub fn occasion(&self) -> String {
         match &self.inputs[..] {
             [] => "a timer".into(),
-            [input] => input.noun(),
+            [input] => noun(input),
             _ => Difference::RACES[0].into(),
         }
     }
@@ -102,83 +88,94 @@ impl Instant {
             _ => None,
         });
         senders.chain(self.outputs.iter().filter_map(|output| match output {
-            Output::Datagram(datagram) => datagram.to,
-            Output::Text(..) => None,
+            Output::Datagram(sent) => sent.to,
+            _ => None,
         }))
     }
 }
 
-/// The instants of a log, in the order in which they began. A timer that did nothing has none.
-#[derive(Debug, Default)]
-pub(super) struct Instants {
-    pub all: Vec<Instant>,
-    /// The place of each node's latest.
-    latest: HashMap<NodeId, usize>,
-    /// How many entries have been seen, and the time of the last.
-    pub entries: u64,
-    pub time: VirtualTime,
+/// What an attempt hands to the comparison.
+pub(super) enum Piece {
+    Deeds(Vec<u8>),
+    /// There are no more. The run ended at this time, which is never if the attempt gave up first.
+    End(VirtualTime),
 }
 
-impl Instants {
-    pub fn push(&mut self, entry: Entry) {
-        (self.entries, self.time) = (self.entries + 1, entry.time);
-        let Some(node) = entry.node else { return };
-        let is_interrupted = matches!(
-            entry.what,
-            What::Crash | What::Stall { .. } | What::Busy(_, Some(_)) | What::EndOfStall(_)
-        );
-        let is_exit = matches!(entry.what, What::Exit(_));
-        let is_of_kill = matches!(entry.what, What::Crash | What::Killed(_));
-        let other = |name, what: &What| Ok(Input::Other(name, format!("{what:?}")));
-        let mut published = None;
-        let deed = match entry.what {
-            What::Send(datagram, _) => Err(Output::Datagram(datagram.into())),
-            What::Event(text) => Err(Output::Text("event", text)),
-            What::Publish(name, _, text) => {
-                Err(Output::Text("value", format!("{} {text}", published.insert(name))))
+/// The deeds of one attempt.
+struct Stream {
+    pieces: Receiver<Piece>,
+    batch: Vec<u8>,
+    read: usize,
+    /// The next one, with about the memory that it takes.
+    next: Option<(Deed, usize)>,
+    end: Option<VirtualTime>,
+}
+
+impl Stream {
+    /// The time of the next deed, if there is one.
+    fn time(&mut self) -> Result<Option<VirtualTime>, Error> {
+        while self.next.is_none() && self.end.is_none() {
+            let unread = &self.batch[self.read..];
+            if unread.is_empty() {
+                match self.pieces.recv().map_err(|_| Error::unfinished("a log broke off"))? {
+                    Piece::Deeds(batch) => (self.batch, self.read) = (batch, 0),
+                    Piece::End(time) => self.end = Some(time),
+                }
+                continue;
             }
-            What::Exit(exit) => Err(Output::Text("exit", exit.to_string())),
-            What::Deliver(Datagram { from, sent, label, .. }) => {
-                Ok(Input::Datagram { from, sent, kind: label.kind, part: label.part })
-            }
-            What::Command(text) => Ok(Input::Command(text)),
-            ref what @ What::Boot(_) => other("a boot", what),
-            ref what @ What::Resume => other(Difference::RACES[1], what),
-            ref what @ (What::Synced | What::SyncFailed) => other("the end of a sync", what),
-            ref what @ What::Signal(_) => other("a signal", what),
-            ref what @ (What::PortClosed(_) | What::StreamNews(_)) => other("news of a connection", what),
-            // Threads may have other names, and be stalled at other lines.
-            What::Stall { stall, .. } => Ok(Input::Other("a stall", format!("{stall:?}"))),
-            What::EndOfStall(_) => Ok(Input::Other("the end of a stall", String::new())),
-            What::Killed(_) => Ok(Input::Other("a fault", "Killed".into())),
-            What::Kept { kept, lost } => {
-                let crash = self.latest.get(&node).map(|&place| &mut self.all[place]);
-                let Some(crash) = crash.filter(|it| it.time == entry.time) else { return };
-                lost.into_iter().for_each(|name| _ = crash.kept.entry(name).or_default());
-                return kept.into_iter().for_each(|name| *crash.kept.entry(name).or_default() += 1);
-            }
-            ref what @ (What::Crash | What::Wipe | What::Pause | What::DiskFault(..) | What::Machine(_)) => {
-                other("a fault", what)
-            }
-            // The fate of a datagram shows in what its receiver is given, and the rest is no doing of a node.
-            _ => return,
-        };
-        let place = self.latest.entry(node).or_insert(usize::MAX);
-        if self.all.get(*place).is_none_or(|latest| latest.time != entry.time) {
-            *place = self.all.len();
-            self.all.push(Instant::empty(entry.time, node, entry.index));
+            let (deed, rest) = compact::decode_prefix::<Deed>(unread)
+                .map_err(|why| Error::unfinished(format!("a log cannot be read: {why}")))?;
+            let length = unread.len() - rest.len();
+            (self.read, self.next) = (self.read + length, Some((deed, length + size_of::<Deed>())));
         }
-        let instant = &mut self.all[*place];
-        // The log tells an exit as a kill, which the node was not given.
-        if instant.has_exited && is_of_kill {
-            return;
+        Ok(self.next.as_ref().map(|(deed, _)| deed.time))
+    }
+}
+
+/// The instants of both builds, the old one's first. A timer that did nothing has none.
+pub(super) struct Moments {
+    streams: [Stream; 2],
+    window: usize,
+    /// Those of the latest moment, in the order in which they began. One that a build lacks is empty.
+    pub instants: Vec<(NodeId, [Instant; 2])>,
+    places: HashMap<NodeId, usize>,
+}
+
+impl Moments {
+    pub fn new(pieces: [Receiver<Piece>; 2], window: usize) -> Self {
+        let streams =
+            pieces.map(|pieces| Stream { pieces, batch: Vec::new(), read: 0, next: None, end: None });
+        Self { streams, window, instants: Vec::new(), places: HashMap::new() }
+    }
+
+    /// Goes on to the next moment at which a node of either build has a deed, and gives its time.
+    pub fn advance(&mut self) -> Result<Option<VirtualTime>, Error> {
+        let times = [self.streams[0].time()?, self.streams[1].time()?];
+        let Some(time) = times.into_iter().flatten().min() else { return Ok(None) };
+        self.instants.drain(..).for_each(|(node, _)| _ = self.places.remove(&node));
+        for (side, stream) in self.streams.iter_mut().enumerate() {
+            let mut held = 0;
+            while stream.time()? == Some(time) {
+                let (deed, size) = stream.next.take().expect("it has a time");
+                held += size;
+                if held > self.window {
+                    let limit = self.window >> 20;
+                    return Err(Error::unfinished(format!(
+                        "at {time}, the nodes do more than fits in {limit} MiB"
+                    )));
+                }
+                let place = *self.places.entry(deed.node).or_insert_with(|| {
+                    self.instants.push((deed.node, Default::default()));
+                    self.instants.len() - 1
+                });
+                self.instants[place].1[side].push(deed);
+            }
         }
-        instant.has_exited |= is_exit;
-        instant.is_interrupted |= is_interrupted;
-        instant.published.extend(published.map(|name| (name, instant.outputs.len())));
-        match deed {
-            Ok(input) => instant.inputs.push(input),
-            Err(output) => instant.outputs.push(output),
-        }
+        Ok(Some(time))
+    }
+
+    /// When each run has ended, as far as that is known. It is for any that ended before the latest moment.
+    pub fn ends(&self) -> [VirtualTime; 2] {
+        self.streams.each_ref().map(|stream| stream.end.unwrap_or(VirtualTime::NEVER))
     }
 }

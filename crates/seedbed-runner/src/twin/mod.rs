@@ -1,91 +1,106 @@
 //! Twin runs: one run is executed on the last good build too, and the two logs are compared.
 //!
+//! Their hashes are compared first. If those differ, both builds [stream](streams) what their nodes do, to the end. A run
+//! is only said to be compared if one of the two has been done whole. `docs/internals/twins.md` states the rules.
+//!
 //! This finds the differences of one run. Whether one is a change is for the sweep to say, since a harmless edit that does
 //! the same things in another order gives differences too.
 
 mod example;
 mod instants;
+mod leaves;
 mod likeness;
+mod naming;
+mod pairing;
 mod parting;
-mod redraws;
-mod slots;
+mod salts;
+mod streams;
 #[cfg(test)]
 mod tests;
-mod wording;
+mod tree;
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 
-use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{Attempt, Choices, Conclusion, Ending, Run, Strategy, Twin, Twins, Until, VirtualTime};
+use seedbed_format::log::Executed;
+use seedbed_format::protocol::SentFailure;
+use seedbed_format::{
+    Attempt, Choices, Conclusion, Divergence, Ending, Evidence, Failure, NodeId, Run, RunOutcome, Strategy,
+    Twin, Twins, Until, Verdict,
+};
 
-use self::instants::Instants;
-use self::parting::Parting;
+use self::leaves::Way;
+use self::parting::Sighting;
+use self::salts::Inquiry;
+use self::streams::{Compared, side_by_side};
+use crate::alarms::contradicts;
 use crate::build::Build;
+use crate::divergence::Execution;
 use crate::error::{Error, unless_hopeless};
+use crate::judge::JudgedRun;
 use crate::runner::{On, Runner, decided};
 use crate::tries::TRIES;
 
-/// How many entries of a log are compared. Both logs are held in memory, at about 200 bytes for each.
-const ENTRIES_MAX: u64 = 1_000_000;
 /// How many characters a reason may have.
 const REASON_LENGTH_MAX: usize = 300;
 
-/// An attempt's ending, and what its nodes did.
-struct Logged {
-    ending: Ending,
-    instants: Instants,
+/// Why a run has no comparison.
+enum Stop {
+    Error(Error),
+    /// The new build has not repeated the run's own log.
+    Diverged(Box<Divergence>),
 }
 
-impl Logged {
-    /// Compares this, the old build's, with the new one's.
-    fn compare(&self, new: &Self) -> Parting {
-        let is_whole = |side: &Self| side.instants.entries >= side.ending.events;
-        let last = |side: &Self| if is_whole(side) { side.ending.time } else { side.instants.time };
-        // The last instant of a log that ends before the other may lack some of what its nodes would have done.
-        let end_alike = is_whole(self) && is_whole(new) && last(self) == last(new);
-        let ends = if end_alike { [VirtualTime::NEVER; 2] } else { [last(self), last(new)] };
-        let nodes: HashSet<_> = new.ending.participants.iter().map(|node| node.name.as_str()).collect();
-        let mut parting = parting::compare(&self.instants.all, &new.instants.all, ends, &nodes);
-        // Beyond the entries that were kept, there are taken to be as many outputs for each.
-        let (all, kept) =
-            (self.ending.events + new.ending.events, self.instants.entries + new.instants.entries);
-        parting.outputs = (u128::from(parting.outputs) * u128::from(all) / u128::from(kept.max(1))) as u64;
-        if self.ending.log_hash == new.ending.log_hash {
-            parting.compared = parting.outputs;
-            parting.families.values_mut().for_each(|is_compared| *is_compared = true);
-        }
-        parting
+impl From<Error> for Stop {
+    fn from(error: Error) -> Self {
+        Self::Error(error)
     }
 }
 
-/// Both builds' logs under the same decisions, the old one's first.
-struct Sides {
-    logs: [Logged; 2],
-    /// What executes the old one's again.
-    attempt: Attempt,
-}
-
 impl Runner {
-    /// Executes `run` on this build and on `old`, past any failures, and compares what their nodes did.
+    /// Gives the verdict of a run of this build its [twin](Verdict::twin) on `old`, in up to [`TRIES`] tries.
+    ///
+    /// This build executes the run again for that. If it then has another log, the verdict becomes `diverged`, which
+    /// [`noting_differences`](Self::noting_differences) hears of. Nothing else that goes wrong changes the verdict.
     ///
     /// # Errors
     /// Only if the runner is cancelled. Whatever else goes wrong is the twin's reason.
-    pub fn twin(&mut self, old: &Build, run: &Run) -> Result<Twin, Error> {
+    pub fn twin(&mut self, old: &Build, judged: JudgedRun) -> Result<JudgedRun, Error> {
         let mut tries = 1;
         loop {
-            match self.with_runner_of(old, |new, old| new.try_twin(old, run)) {
-                Ok(twins) => return Ok(Twin::Compared(twins.into())),
+            match self.try_twin(old, &judged) {
                 Err(Error::Cancelled) => return Err(Error::Cancelled),
-                Err(Error::Unfinished(why)) if why.is_interruption && tries < TRIES => tries += 1,
-                // The old build may have died or been silent as it started.
-                Err(Error::Protocol(..)) if tries < TRIES => tries += 1,
-                Err(error) => {
-                    return Ok(Twin::NotCompared(
-                        error.to_string().chars().take(REASON_LENGTH_MAX).collect(),
-                    ));
-                }
+                Err(_) if tries < TRIES => tries += 1,
+                Err(error) => return Ok(with_twin(judged, not_compared(&error))),
+                twinned => return twinned,
             }
         }
+    }
+
+    /// One try of [`twin`](Self::twin).
+    ///
+    /// # Errors
+    /// If it is cancelled, or if another try or another machine might do better: an attempt was interrupted, or a build
+    /// did not start. Any other error is the twin's reason.
+    pub fn try_twin(&mut self, old: &Build, judged: &JudgedRun) -> Result<JudgedRun, Error> {
+        let twins = self.with_runner_of(old, |new, old| Ok(new.compare_with(old, judged)));
+        let twin = match twins.map_err(Stop::from).flatten() {
+            Ok(twins) => Twin::Compared(twins.into()),
+            Err(Stop::Diverged(divergence)) => {
+                let diverged = JudgedRun::from(self.trace(&judged.trace.run, Evidence::Diverged(divergence)));
+                let Verdict { cpu, wall, shards, memory, counted_memory, coverage, .. } =
+                    judged.verdict.clone();
+                let verdict =
+                    Verdict { cpu, wall, shards, memory, counted_memory, coverage, ..diverged.verdict };
+                let why = Twin::NotCompared("this build did not repeat the run".into());
+                return Ok(with_twin(JudgedRun { verdict, ..diverged }, why));
+            }
+            Err(Stop::Error(error @ (Error::Cancelled | Error::Protocol(..)))) => return Err(error),
+            Err(Stop::Error(Error::Unfinished(why))) if why.is_interruption => {
+                return Err(Error::Unfinished(why));
+            }
+            Err(Stop::Error(error)) => not_compared(&error),
+        };
+        Ok(with_twin(judged.clone(), twin))
     }
 
     /// Lends `work` this runner and one of `old`, which stays running for the next call. What they use is not counted.
@@ -105,104 +120,194 @@ impl Runner {
         result
     }
 
-    fn try_twin(&mut self, old: &mut Self, run: &Run) -> Result<Twins, Error> {
-        let in_old_build = |error| match error {
-            Error::Unfinished(mut why) => {
-                why.text = format!("on the last good build, {}", why.text);
-                Error::Unfinished(why)
-            }
-            Error::Cancelled => Error::Cancelled,
-            other => Error::Input(format!("on the last good build: {other}")),
-        };
+    fn compare_with(&mut self, old: &mut Self, judged: &JudgedRun) -> Result<Twins, Stop> {
+        let JudgedRun { verdict, trace, .. } = judged;
+        let run = &trace.run;
+        if !matches!(verdict.outcome, RunOutcome::Pass | RunOutcome::Fail) {
+            return Err(Error::Input(format!("its verdict is `{}`", verdict.outcome)).into());
+        }
         old.check_is_recent()
             .and_then(|()| old.check_names(&run.scenario, run.parameters.keys()))
             .map_err(in_old_build)?;
-        if run.strategy == Strategy::Exhaustive {
-            let (was, is) = (old.try_run(run).map_err(in_old_build)?, self.try_run(run)?);
-            let measurements =
-                [&was, &is].map(|it| it.verdict.coverage.all_measurements(it.verdict.datagrams));
-            return match (was.trace.executed, is.trace.executed) {
-                (Some(was), Some(is)) if was == is => {
-                    Ok(Twins { measurements, cpu: self.cpu() + old.cpu(), ..Twins::default() })
-                }
-                _ => Err(Error::Input("the two searches differ, and only sampled runs can show how".into())),
-            };
-        }
-        let attempt = Attempt::new(run.clone(), Choices::Strategy);
-        let was = old.logged(&attempt, &mut |_| {}).and_then(finished).map_err(in_old_build)?;
-        let is = finished(self.logged(&attempt, &mut |_| {})?)?;
-        // Decisions that were made for another build disturb it less, so these come from each one's own.
-        let measurements =
-            [&was, &is].map(|side| side.ending.coverage.all_measurements(side.ending.datagrams));
-        let old_failures = match &was.ending.conclusion {
-            Conclusion::Failed(failures) => failures.iter().map(|it| it.signature().group()).collect(),
-            _ => Default::default(),
+        let twins = if run.strategy == Strategy::Exhaustive {
+            let was = old.try_run(run).map_err(in_old_build)?;
+            if was.trace.executed.is_none() || was.trace.executed != trace.executed {
+                return Err(Error::Input(
+                    "the two searches differ, and only sampled runs can show how".into(),
+                )
+                .into());
+            }
+            let measurements = [&was.verdict, verdict].map(|it| it.coverage.all_measurements(it.datagrams));
+            Twins { measurements, is_whole: true, ..Twins::default() }
+        } else {
+            self.compare_attempts(old, judged)?
         };
-        let Sides { logs: [was, is], attempt } = self.with_same_decisions(old, run, [was, is])?;
-        let parting = was.compare(&is);
-        if was.ending.rules != is.ending.rules
-            && (parting.compared < parting.outputs || !parting.sightings.is_empty())
-        {
-            let why = "the logs differ, and so do the releases of seedbed that made the two builds; compile the last good \
-                       commit with this one";
-            return Err(Error::Input(why.into()));
+        Ok(Twins { cpu: self.cpu() + old.cpu(), ..twins })
+    }
+
+    fn compare_attempts(&mut self, old: &mut Self, judged: &JudgedRun) -> Result<Twins, Stop> {
+        let run = &judged.trace.run;
+        let was =
+            old.execute(On::First, &old.whole(run), &mut drop).and_then(decided).map_err(in_old_build)?;
+        let is = self.repeat_whole(judged)?;
+        // Decisions that were made for another build disturb it less, so these come from each one's own.
+        let twins = Twins {
+            measurements: [&was, &is].map(|it| it.coverage.all_measurements(it.datagrams)),
+            old_failures: failures(&was).iter().map(|it| it.signature().group()).collect(),
+            ..Twins::default()
+        };
+        if was.log_hash == is.log_hash && was.labels.zip(is.labels).is_none_or(|(was, is)| was == is) {
+            let outputs = 2 * is.labels.map_or(is.datagrams, |labels| labels.outputs);
+            return Ok(Twins { outputs, compared: outputs, is_whole: true, ..twins });
         }
-        let drawn = old.redraw(&parting, &attempt, &was).map_err(in_old_build)?;
-        let Parting { sightings, is_shuffled, outputs, compared, families, .. } = parting;
+        if was.rules != is.rules || !old.has_deeds() || !self.has_deeds() {
+            let why = "the logs differ, and only builds of this release of seedbed can show how; compile the last good \
+                       commit with this one";
+            return Err(Error::Input(why.into()).into());
+        }
+
+        let own = [was, is];
+        let (Compared { mut parting, endings }, attempts, inquiry) =
+            self.under_same_decisions(old, run, &own)?;
+        if attempts[1].choices == Choices::Strategy {
+            self.check_repeats(run, Execution::new("the run", &attempts[1], &own[1]), &endings[1])?;
+        }
+        if attempts[0].choices == Choices::Strategy && endings[0].log_hash != own[0].log_hash {
+            return Err(Error::Input("the last good build did not repeat the run".into()).into());
+        }
+        // No verdict tells of a check that fails only under the other build's decisions.
+        let told =
+            BTreeSet::from_iter([&endings[0], &own[1]].into_iter().flat_map(failures).map(|it| &it.check));
+        for Failure { check, nodes, .. } in
+            failures(&endings[1]).iter().filter(|it| !told.contains(&it.check))
+        {
+            let node = nodes.first().copied().unwrap_or(NodeId(0));
+            let sighting = Sighting { time: endings[1].time, node, peer: None, index: endings[1].events };
+            parting.note(sighting, "the other build's faults", [(format!("failure {check}"), Way::More)]);
+        }
+        let excused = old.drawn(&attempts[0], inquiry).map_err(in_old_build)?;
+        let families = parting.families();
+        let mut differences = Vec::from_iter(parting.sightings);
+        differences.sort_by(|(one, at), (other, then)| {
+            (at.time, at.index, one).cmp(&(then.time, then.index, other))
+        });
         Ok(Twins {
-            differences: sightings.into_iter().map(|it| (it.difference, it.index)).collect(),
-            is_shuffled,
-            drawn,
-            outputs,
-            compared,
+            differences: differences.into_iter().map(|(difference, at)| (difference, at.index)).collect(),
+            is_whole: !parting.is_full,
+            is_shuffled: parting.is_shuffled,
+            excused,
+            outputs: parting.outputs,
+            compared: parting.compared,
             families,
-            old_failures,
-            measurements,
-            cpu: self.cpu() + old.cpu(),
+            ..twins
         })
     }
 
-    /// Takes both builds' `logs` under the run's strategy. That aims at what is no output too, such as a write, and one other
-    /// choice shifts all that follow. So if it decided otherwise for them, one is executed again with the other's decisions.
+    /// The attempt that executes `run` past any failures, and gives what a comparison of hashes needs.
+    fn whole(&self, run: &Run) -> Attempt {
+        Attempt {
+            until: Until::End,
+            wants_labels: self.has_deeds(),
+            ..Attempt::new(run.clone(), Choices::Strategy)
+        }
+    }
+
+    /// Executes a run again, which must have the log of its verdict.
+    fn repeat_whole(&mut self, JudgedRun { verdict, trace, .. }: &JudgedRun) -> Result<Ending, Stop> {
+        let (attempt, mut other_failure) = (self.whole(&trace.run), None);
+        let ending = self.execute_listening(On::First, &attempt, &mut |sent: &SentFailure| {
+            if contradicts(sent, trace, verdict) {
+                other_failure.get_or_insert((sent.failure.check.clone(), sent.log_hash));
+            }
+        });
+        let ending = match (ending, other_failure) {
+            // Another try must not make that undone.
+            (Err(Error::Unfinished(why)), Some((check, log_hash))) => {
+                self.other_log = log_hash;
+                return Err(Error::Input(format!(
+                    "when it was repeated it failed `{check}`, and then {why}"
+                ))
+                .into());
+            }
+            (ending, _) => ending?,
+        };
+        let first = || trace.log().expect("a pass and a failure have a log");
+        match (&trace.executed, ending.sightings.first()) {
+            (Some(Executed::Continued { log, .. }), _) => {
+                self.check_repeats(&trace.run, Execution::new("the run", &attempt, log.clone()), &ending)?;
+            }
+            // The verdict has no log of what came after its first failure.
+            (_, Some(sighting))
+                if verdict.outcome == RunOutcome::Fail && sighting.log.hash == first().hash => {}
+            _ => {
+                self.check_repeats(&trace.run, Execution::new("the run", &attempt, first().clone()), &ending)?
+            }
+        }
+        Ok(decided(ending)?)
+    }
+
+    fn check_repeats(&mut self, run: &Run, first: Execution, again: &Ending) -> Result<(), Stop> {
+        let again = Execution::new("its repeat beside the last good build", &self.whole(run), again);
+        self.compare(&first, &again)?.map_or(Ok(()), |divergence| Err(Stop::Diverged(divergence)))
+    }
+
+    /// Compares the deeds of two builds whose `own` attempts had these endings. It gives the attempts that it has executed.
     ///
-    /// The seed says which one leads. Faults are then aimed both at what an edit adds and at what it removes.
-    fn with_same_decisions(
+    /// The strategy aims at what is no output too, such as a write, and one other choice shifts all that follow. So if it
+    /// decided otherwise for them, one follows the other's decisions. The seed says which one leads. Faults are then aimed
+    /// both at what an edit adds and at what it removes.
+    fn under_same_decisions(
         &mut self,
         old: &mut Self,
         run: &Run,
-        mut logs: [Logged; 2],
-    ) -> Result<Sides, Error> {
-        let replay = |of: &Logged| {
-            let choices = of.ending.schedule.clone().map_or(Choices::Strategy, Choices::Recorded);
-            Attempt { horizon: of.ending.horizon(), ..Attempt::new(run.clone(), choices) }
+        own: &[Ending; 2],
+    ) -> Result<(Compared, [Attempt; 2], Inquiry), Error> {
+        let plain = [(); 2].map(|()| Attempt::new(run.clone(), Choices::Strategy));
+        let mut compare = |attempts: [Attempt; 2]| {
+            let mut inquiry = Inquiry::default();
+            let Compared { parting, endings: [was, is] } =
+                side_by_side([old, self], attempts.each_ref(), &mut |it| inquiry.ask(it))?;
+            let endings = [decided(was).map_err(in_old_build)?, decided(is)?];
+            Ok((Compared { parting, endings }, attempts, inquiry))
         };
-        if logs[0].ending.schedule != logs[1].ending.schedule {
+        if own[0].schedule != own[1].schedule {
             let leader = usize::from(blake3::hash(&run.seed.to_le_bytes()).as_bytes()[0] % 2);
-            let (follower, attempt) = (if leader == 0 { self } else { old }, replay(&logs[leader]));
+            let mut attempts = plain.clone();
+            attempts[1 - leader] = replay_of(run, &own[leader]);
             // If it cannot follow, it is compared as far as its own decisions are the same.
-            let followed = unless_hopeless(follower.logged(&attempt, &mut |_| {}))?;
-            if let Some(Ok(followed)) = followed.map(finished) {
-                logs[1 - leader] = followed;
-                return Ok(Sides { logs, attempt });
+            if let Some(compared) = unless_hopeless(compare(attempts))? {
+                return Ok(compared);
             }
         }
-        Ok(Sides { attempt: replay(&logs[0]), logs })
-    }
-
-    /// Executes `attempt` past any failures, whatever its conclusion. `on_entry` is shown its log.
-    fn logged(&mut self, attempt: &Attempt, on_entry: &mut dyn FnMut(&Entry)) -> Result<Logged, Error> {
-        let log = Some(Filter { indices: 0..ENTRIES_MAX, ..Filter::default() });
-        let (attempt, mut instants) =
-            (Attempt { log, until: Until::End, ..attempt.clone() }, Instants::default());
-        let ending = self.execute(On::First, &attempt, &mut |entry| {
-            on_entry(&entry);
-            instants.push(entry);
-        })?;
-        Ok(Logged { ending, instants })
+        compare(plain)
     }
 }
 
-/// The same, if it is a pass or a failure.
-fn finished(Logged { ending, instants }: Logged) -> Result<Logged, Error> {
-    Ok(Logged { ending: decided(ending)?, instants })
+/// The attempt that takes the decisions of `ending`.
+fn replay_of(run: &Run, ending: &Ending) -> Attempt {
+    let choices = ending.schedule.clone().map_or(Choices::Strategy, Choices::Recorded);
+    Attempt { horizon: ending.horizon(), ..Attempt::new(run.clone(), choices) }
+}
+
+fn failures(ending: &Ending) -> &[Failure] {
+    if let Conclusion::Failed(failures) = &ending.conclusion { failures } else { &[] }
+}
+
+fn with_twin(judged: JudgedRun, twin: Twin) -> JudgedRun {
+    JudgedRun { verdict: Verdict { twin: Some(twin), ..judged.verdict }, ..judged }
+}
+
+fn not_compared(error: &Error) -> Twin {
+    Twin::NotCompared(error.to_string().chars().take(REASON_LENGTH_MAX).collect())
+}
+
+fn in_old_build(error: Error) -> Error {
+    match error {
+        Error::Unfinished(mut why) => {
+            why.text = format!("on the last good build, {}", why.text);
+            Error::Unfinished(why)
+        }
+        error @ (Error::Cancelled | Error::Protocol(..)) => error,
+        other => Error::Input(format!("on the last good build: {other}")),
+    }
 }

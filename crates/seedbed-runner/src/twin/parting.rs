@@ -1,34 +1,35 @@
 //! Where the nodes of two builds first act differently.
 //!
-//! A node is compared for as long as it has been given the same in both logs, and has done the same. From there it has
-//! *parted*, and so has any node that hears from it. All that follows is noise. Other nodes go on being compared, so one
-//! difference does not hide those elsewhere in the network.
+//! A node is compared for as long as it has been given the same in both logs, and has had outputs of the same kinds. From
+//! there it has *parted*, and so has any node that hears from it. All that follows is noise. Other nodes go on being
+//! compared, so one difference does not hide those elsewhere in the network. A [leaf](super::leaves) parts nobody.
 //!
-//! No node parts without a difference in its run. If the first to part was given other inputs, a node caused that in a way
-//! that is no output, such as by closing a socket, and those inputs are the difference.
+//! Every input and output is thus equal, in a listed difference, or behind one. If the first node to part was given other
+//! inputs, a node caused that in a way that is no output, such as by closing a socket, and those inputs are the difference.
+//! So is the end of a run, if nothing explains why it comes at another time.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
-use seedbed_format::{Difference, NodeId, Twins, VirtualTime};
+use seedbed_format::deed::Input;
+use seedbed_format::{Difference, NodeId, VirtualTime};
 
-use super::instants::{Input, Instant};
-use super::likeness::{Details, Likeness, NamedDetail, kind_of};
-use super::wording::{Detail, Mark, Way, Wording};
+use super::instants::{Instant, Moments};
+use super::leaves::{Leaf, Way, digest};
+use super::likeness::{Likeness, identity};
+use super::naming::{family, joined, kind, noun};
+use crate::error::Error;
 
 /// For how long an output may be put off in favour of another, and lean no way.
 const SOON: Duration = Duration::from_secs(3);
-/// The detail in which two instants differ if they are [reordered](Likeness::Reordered).
+/// The kind in which two instants differ if they are [reordered](Likeness::is_reordered).
 const ORDER: &str = "datagrams: their order to one address";
 /// The occasion of a difference that is in what a node was given.
 const OTHER_INPUTS: &str = "other inputs";
-/// The kind of the last difference of a run that has too many.
-const UNLISTED: &str = "outputs: more kinds than a run lists";
 
-/// A difference, and where it first shows.
-#[derive(Clone, Debug)]
+/// Where a difference shows.
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Sighting {
-    pub difference: Difference,
     pub time: VirtualTime,
     pub node: NodeId,
     /// A node that it dealt with then.
@@ -37,193 +38,221 @@ pub(super) struct Sighting {
     pub index: u64,
 }
 
-/// One value of the old log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Spot {
+/// The leaves in which an instant differs.
+pub(super) struct Differing<'a> {
     pub time: VirtualTime,
     pub node: NodeId,
-    mark: Mark,
+    pub leaves: &'a [Leaf<'a>],
+    /// Whether the node has drawn other random words by then, or has had another payload from one that had.
+    pub has_other_draws: bool,
 }
 
 /// What two logs have in common, and what not.
 #[derive(Debug, Default)]
 pub(super) struct Parting {
-    /// The distinct differences, the earliest first.
-    pub sightings: Vec<Sighting>,
+    /// The distinct differences, each where it first shows.
+    pub sightings: HashMap<Difference, Sighting>,
+    /// Whether there was no room for one.
+    pub is_full: bool,
     pub is_shuffled: bool,
-    /// The details among them, each with its ways.
-    pub details: BTreeSet<(String, Way)>,
-    /// For each detail, the values that differ, be it in no way.
-    pub varied: BTreeMap<String, HashSet<Spot>>,
     /// When each node that has parted did.
     pub parted_at: HashMap<NodeId, VirtualTime>,
     /// The outputs of both logs, and those of them that were compared.
     pub outputs: u64,
     pub compared: u64,
-    pub families: BTreeMap<String, bool>,
+    /// For each sort of output and first word, whether one was compared.
+    families: BTreeMap<&'static str, BTreeMap<String, bool>>,
+    /// How many differences it may list.
+    room: usize,
+    /// The leaves that are listed.
+    leaves: HashSet<(String, Way)>,
+    /// Since when each node [has other draws](Differing::has_other_draws).
+    redrawn_at: HashMap<NodeId, VirtualTime>,
+    surpluses: BTreeMap<NodeId, Surplus>,
+    names: HashSet<String>,
 }
 
-/// Compares the instants of two logs up to the earlier of their `ends`. `nodes` are the names that their texts may have.
-pub(super) fn compare(
-    old: &[Instant],
-    new: &[Instant],
-    ends: [VirtualTime; 2],
-    nodes: &HashSet<&str>,
-) -> Parting {
-    let (mut parting, mut parted_at) = (Parting::default(), HashMap::<NodeId, VirtualTime>::new());
-    let mut families = BTreeMap::new();
-    let pairs = paired(old, new);
-    for (place, &pair) in pairs.iter().enumerate() {
-        let either = pair[1].or(pair[0]).expect("an instant is in one of the logs");
-        let nothing = Instant::empty(either.time, either.node, either.index);
-        let [old, new] = pair.map(|side| side.unwrap_or(&nothing));
-        let is_from_parted = |input: &Input| match input {
-            Input::Datagram { from, sent, .. } => parted_at.get(from).is_some_and(|at| at <= sent),
-            _ => false,
-        };
-        let soon = |side: usize| {
-            let later = pairs[place + 1..].iter().filter_map(move |pair| pair[side]);
-            let soon =
-                later.take_while(|it| it.time <= either.time + SOON).filter(|it| it.node == either.node);
-            soon.flat_map(|instant| &instant.outputs).collect()
-        };
-        let is_in_both = ends.iter().all(|&end| either.time <= end);
-        let is_comparable = is_in_both
-            && !parted_at.contains_key(&either.node)
-            && have_same_inputs(old, new, nodes)
-            && !new.inputs.iter().any(is_from_parted);
-        // What a log has at its last instant was observed. What it lacks there may only have been cut off.
-        let is_cut_off = |way: &Way| match way {
-            Way::More => ends[0] == either.time,
-            Way::Less => ends[1] == either.time,
-            Way::Other => false,
-        };
-        if is_in_both && !is_comparable && parted_at.is_empty() {
-            let kinds = other_inputs(old, new);
-            if !kinds.values().all(is_cut_off) {
-                parting.note_on(OTHER_INPUTS, old, new, kinds);
-            }
-        }
-        let (likeness, details) = if is_comparable {
-            Likeness::of(old, new, nodes, soon)
-        } else {
-            (Likeness::Incomparable, Details::new())
-        };
-        let likeness = match likeness {
-            Likeness::Differs(kinds) if kinds.values().all(is_cut_off) => Likeness::Incomparable,
-            other => other,
-        };
-
-        let is_compared = !matches!(likeness, Likeness::Incomparable);
-        for output in pair.into_iter().flatten().flat_map(|instant| &instant.outputs) {
-            parting.outputs += 1;
-            parting.compared += u64::from(is_compared);
-            *families.entry(output.family()).or_insert(false) |= is_compared;
-        }
-        if !matches!(likeness, Likeness::Alike { .. }) {
-            parted_at.entry(either.node).or_insert(either.time);
-        }
-        match likeness {
-            Likeness::Differs(kinds) => parting.note(old, new, kinds),
-            Likeness::Reordered => {
-                parting.is_shuffled = true;
-                parting.note_detail(old, new, (ORDER.into(), Some(Way::Other), vec![Mark::of(ORDER)]));
-            }
-            Likeness::Alike { is_shuffled } => parting.is_shuffled |= is_shuffled,
-            Likeness::Incomparable => {}
-        }
-        details.into_iter().for_each(|detail| parting.note_detail(old, new, detail));
-    }
-    let named = families.into_iter().map(|((sort, name), is_compared)| (kind_of(sort, name), is_compared));
-    parting.families = named.take(Twins::LISTED_MAX).collect();
-    Parting { parted_at, ..parting }
+/// The outputs at which a node has parted.
+#[derive(Debug)]
+struct Surplus {
+    sighting: Sighting,
+    occasion: String,
+    kinds: BTreeMap<String, i64>,
+    is_interrupted: bool,
+    /// How many of each identity the old build has had that the new one has not made up for since, and the reverse.
+    owed: [HashMap<u64, u64>; 2],
 }
 
 impl Parting {
-    /// Each is a difference by itself, so that a random number does not disguise one that means something.
-    fn note_detail(&mut self, old: &Instant, new: &Instant, (kind, way, marks): NamedDetail) {
-        if let Some(way) = way.filter(|&way| self.details.insert((kind.clone(), way))) {
-            self.note(old, new, [(kind.clone(), way)].into());
-        }
-        let spots = marks.into_iter().map(|mark| Spot { time: new.time, node: new.node, mark });
-        self.varied.entry(kind).or_default().extend(spots);
-    }
-
-    fn note(&mut self, old: &Instant, new: &Instant, kinds: BTreeMap<String, Way>) {
-        self.note_on(&new.occasion(), old, new, kinds);
-    }
-
-    /// Kinds that one difference has no room for make further ones.
-    fn note_on(&mut self, occasion: &str, old: &Instant, new: &Instant, kinds: BTreeMap<String, Way>) {
-        for kinds in Vec::from_iter(kinds).chunks(Difference::KINDS_MAX) {
-            self.list(occasion, old, new, kinds);
-        }
-    }
-
-    fn list(&mut self, occasion: &str, old: &Instant, new: &Instant, kinds: &[(String, Way)]) {
-        let mut difference =
-            Difference { occasion: occasion.into(), more: BTreeMap::new(), other: BTreeSet::new() };
-        for (kind, way) in kinds.iter().cloned() {
-            match way {
-                Way::Other => _ = difference.other.insert(kind),
-                _ => _ = difference.more.insert(kind, way == Way::More),
+    /// Reads both logs to their ends. It lists as many differences as there is `room` for.
+    pub fn of(
+        mut moments: Moments,
+        room: usize,
+        on_leaves: &mut dyn FnMut(Differing<'_>),
+    ) -> Result<Self, Error> {
+        let (mut parting, mut last) = (Self { room, ..Self::default() }, (NodeId(0), 0));
+        while let Some(time) = moments.advance()? {
+            let is_in_both = moments.ends().iter().all(|&end| time <= end);
+            for (node, instants) in &moments.instants {
+                let is_compared = is_in_both && parting.compare(time, *node, instants, on_leaves);
+                parting.count(instants, is_compared);
+                if is_in_both {
+                    last = (*node, instants[1].index);
+                }
             }
         }
-        if self.sightings.len() < Twins::LISTED_MAX
-            && self.sightings.iter().all(|it| it.difference != difference)
+        let [old, new] = moments.ends();
+        if old != new && parting.parted_at.is_empty() {
+            let sighting = Sighting { time: old.min(new), node: last.0, peer: None, index: last.1 };
+            parting.note(sighting, "its end", [("the run: its length".into(), Way::of(new.cmp(&old)))]);
+        }
+        for Surplus { sighting, occasion, kinds, is_interrupted, owed } in
+            std::mem::take(&mut parting.surpluses).into_values()
         {
-            if self.sightings.len() + 1 == Twins::LISTED_MAX {
-                (difference.more, difference.other) = (BTreeMap::new(), [UNLISTED.into()].into());
+            // If a turn was cut short, or each build puts off what the other does first, that may be a swap, and so shows
+            // neither more nor less.
+            let is_swap = is_interrupted || owed.iter().all(|owed| owed.values().max() == Some(&0));
+            let way = |net: i64| if is_swap { Way::Other } else { Way::of(net.cmp(&0)) };
+            parting.note(sighting, &occasion, kinds.into_iter().map(|(kind, net)| (kind, way(net))));
+        }
+        Ok(parting)
+    }
+
+    /// See [`Twins::families`](seedbed_format::Twins::families).
+    pub fn families(&self) -> BTreeMap<String, bool> {
+        let all = self.families.iter().flat_map(|(sort, names)| names.iter().map(move |it| (sort, it)));
+        all.map(|(sort, (name, &is_compared))| (joined((sort, name)), is_compared)).collect()
+    }
+
+    fn count(&mut self, instants: &[Instant; 2], is_compared: bool) {
+        for (sort, name) in instants.iter().flat_map(|instant| &instant.outputs).map(family) {
+            self.outputs += 1;
+            self.compared += u64::from(is_compared);
+            let names = self.families.entry(sort).or_default();
+            if let Some(was_compared) = names.get_mut(name) {
+                *was_compared |= is_compared;
+            } else if names.len() < self.room {
+                names.insert(name.into(), is_compared);
             }
-            let peer = new.peers().chain(old.peers()).next();
-            self.sightings.push(Sighting {
-                difference,
-                time: new.time,
-                node: new.node,
-                peer,
-                index: new.index,
-            });
+        }
+    }
+
+    /// Says whether the outputs could be compared.
+    fn compare(
+        &mut self,
+        time: VirtualTime,
+        node: NodeId,
+        instants @ [old, new]: &[Instant; 2],
+        on_leaves: &mut dyn FnMut(Differing<'_>),
+    ) -> bool {
+        self.names.extend(instants.iter().filter_map(|instant| instant.name.clone()));
+        if self.parted_at.contains_key(&node) {
+            self.surpluses.get_mut(&node).into_iter().for_each(|surplus| surplus.make_up(time, instants));
+            return false;
+        }
+        let sighting = || {
+            let index = if new.draws.is_some() { new.index } else { old.index };
+            Sighting { time, node, peer: new.peers().chain(old.peers()).next(), index }
+        };
+        if !old.has_inputs_of(new) || new.inputs.iter().any(|input| is_from(&self.parted_at, input)) {
+            if self.parted_at.is_empty() {
+                self.note(sighting(), OTHER_INPUTS, other_inputs(old, new));
+            }
+            self.parted_at.insert(node, time);
+            return false;
+        }
+        let is_told = |(old, new)| old != new && is_from(&self.redrawn_at, new);
+        if old.draws != new.draws || old.inputs.iter().zip(&new.inputs).any(is_told) {
+            self.redrawn_at.entry(node).or_insert(time);
+        }
+
+        let likeness = Likeness::of([&old.outputs, &new.outputs]);
+        self.is_shuffled |= likeness.is_shuffled;
+        // Each is a difference by itself, so that a random number does not disguise one that means something.
+        for Leaf { subject, way, .. } in &likeness.leaves {
+            let leaf = (subject.clone(), way.clone());
+            if !self.is_full && self.leaves.insert(leaf.clone()) {
+                self.note(sighting(), &new.occasion(), [leaf]);
+            }
+        }
+        if !likeness.leaves.is_empty() {
+            let has_other_draws = self.redrawn_at.contains_key(&node);
+            on_leaves(Differing { time, node, leaves: &likeness.leaves, has_other_draws });
+        }
+        if likeness.is_reordered {
+            self.note(sighting(), &new.occasion(), [(ORDER.into(), Way::Other)]);
+        }
+        if likeness.has_surplus() {
+            let (mut kinds, mut owed) = (BTreeMap::new(), [HashMap::new(), HashMap::new()]);
+            for (side, sign) in [(0, -1), (1, 1)] {
+                for output in &likeness.surplus[side] {
+                    *kinds.entry(kind(output, &self.names)).or_default() += sign;
+                    *owed[side].entry(digest(identity(output))).or_default() += 1;
+                }
+            }
+            let (occasion, is_interrupted) = (new.occasion(), old.is_interrupted || new.is_interrupted);
+            self.surpluses
+                .insert(node, Surplus { sighting: sighting(), occasion, kinds, is_interrupted, owed });
+        }
+        if likeness.is_reordered || likeness.has_surplus() {
+            self.parted_at.insert(node, time);
+        }
+        true
+    }
+
+    /// Lists a difference. Kinds that it has no room for make further ones.
+    pub fn note(
+        &mut self,
+        sighting: Sighting,
+        occasion: &str,
+        kinds: impl IntoIterator<Item = (String, Way)>,
+    ) {
+        for kinds in Vec::from_iter(kinds).chunks(Difference::KINDS_MAX) {
+            let mut difference = Difference { occasion: occasion.into(), more: [].into(), other: [].into() };
+            kinds.iter().cloned().for_each(|(kind, way)| way.add_to(&mut difference, kind));
+            let has_room = self.sightings.len() < self.room;
+            match self.sightings.get_mut(&difference) {
+                Some(first) if sighting.index < first.index => *first = sighting,
+                Some(_) => {}
+                None if has_room => _ = self.sightings.insert(difference, sighting),
+                None => self.is_full = true,
+            }
         }
     }
 }
 
-/// The instants of both logs in order of time, side by side where a node has one in each.
-fn paired<'a>(old: &'a [Instant], new: &'a [Instant]) -> Vec<[Option<&'a Instant>; 2]> {
-    let mut unpaired: HashMap<_, _> = new.iter().map(|it| ((it.time, it.node), it)).collect();
-    let mut pairs = Vec::from_iter(old.iter().map(|it| [Some(it), unpaired.remove(&(it.time, it.node))]));
-    pairs.extend(
-        new.iter().filter(|it| unpaired.contains_key(&(it.time, it.node))).map(|it| [None, Some(it)]),
-    );
-    pairs.sort_by_key(|[old, new]| old.or(*new).map(|it| it.time));
-    pairs
+impl Surplus {
+    /// Takes in a later instant of its node.
+    fn make_up(&mut self, time: VirtualTime, [old, new]: &[Instant; 2]) {
+        if time <= self.sighting.time + SOON {
+            for (owed, other) in self.owed.iter_mut().zip([new, old]) {
+                for output in &other.outputs {
+                    owed.entry(digest(identity(output))).and_modify(|count| *count = count.saturating_sub(1));
+                }
+            }
+        }
+    }
+}
+
+/// Whether it is a datagram that one of these nodes has sent since its time.
+fn is_from(nodes: &HashMap<NodeId, VirtualTime>, input: &Input) -> bool {
+    matches!(input, Input::Datagram { from, sent, .. } if nodes.get(from).is_some_and(|since| since <= sent))
 }
 
 /// How each kind of input differs. If there are as many of each, all count as other.
-fn other_inputs(old: &Instant, new: &Instant) -> BTreeMap<String, Way> {
+fn other_inputs(old: &Instant, new: &Instant) -> impl Iterator<Item = (String, Way)> + use<> {
     let mut net = BTreeMap::<_, i64>::new();
     for (sign, instant) in [(-1, old), (1, new)] {
         for input in &instant.inputs {
-            *net.entry(format!("inputs: {}", input.noun())).or_default() += sign;
+            *net.entry(format!("inputs: {}", noun(input))).or_default() += sign;
         }
     }
     if net.values().any(|&count| count != 0) {
         net.retain(|_, count| *count != 0);
     }
-    net.into_iter().map(|(kind, count)| (kind, Way::of(count.cmp(&0)))).collect()
-}
-
-fn have_same_inputs(old: &Instant, new: &Instant, nodes: &HashSet<&str>) -> bool {
-    old.inputs.len() == new.inputs.len()
-        && old.has_kept_as(new)
-        && old.inputs.iter().zip(&new.inputs).all(|pair| match pair {
-            (Input::Command(old), Input::Command(new)) if old != new => {
-                let [old, new] = [old, new].map(|text| Wording::of(text, nodes));
-                let differs_in_keys_only = new
-                    .details_against(&old)
-                    .iter()
-                    .all(|(detail, way, _)| way.is_none() || matches!(detail, Detail::Text(_)));
-                old.items == new.items && old.fields == new.fields && differs_in_keys_only
-            }
-            (old, new) => old == new,
-        })
+    if net.is_empty() {
+        // Only what its own exit left on the disk differs.
+        net.insert("inputs: a fault".into(), 0);
+    }
+    net.into_iter().map(|(kind, count)| (kind, Way::of(count.cmp(&0))))
 }

@@ -1,133 +1,143 @@
-use std::collections::HashSet;
+use std::collections::BTreeSet;
+use std::sync::mpsc::channel;
 
-use seedbed_format::log::{Datagram, Entry, What};
-use seedbed_format::{EventId, Exit, Kind, Label, NodeId, VirtualTime};
+use fastrand::Rng;
+use seedbed_format::deed::{Act, Deed, Input, Output, Sent, Value};
+use seedbed_format::encoding::compact;
+use seedbed_format::{Difference, Kind, NodeId, VirtualTime};
 
-use super::instants::Instants;
-use super::parting::{Parting, compare};
-use super::wording::Way;
+use super::instants::{Moments, Piece, WINDOW_BYTES};
+use super::leaves::digest;
+use super::parting::{Differing, Parting};
+use super::salts::Inquiry;
+use crate::error::Error;
 
-/// An entry's time, its node, and what happened.
-type Line = (u64, u32, What);
+/// A deed's time, its node, and what happened.
+type Line = (u64, u32, Act);
 
-fn datagram(from: u32, to: u32, kind: &str, sent: u64) -> Datagram {
-    let address = |node| ([10, 0, 0, node as u8], 9000).into();
-    let (source, destination, label) = (address(from), address(to), Label::new(Kind::new(kind)));
-    let (from, to) = (NodeId(from), Some(NodeId(to)));
-    Datagram { from, to, source, destination, label, length: 1, sent: VirtualTime(sent), tcp: None }
+const NO_END: [u64; 2] = [u64::MAX; 2];
+
+fn send_bytes(time: u64, from: u32, to: u32, kind: &str, payload: u64) -> Line {
+    let [source, destination] = [from, to].map(|node| ([10, 0, 0, node as u8], 9000).into());
+    let (to, kind) = (Some(NodeId(to)), Kind::new(kind));
+    let sent = Sent { to, source, destination, kind, parts: [0; 2], payload, length: 1 };
+    (time, from, Act::Did(Output::Datagram(sent)))
 }
 
 fn send(time: u64, from: u32, to: u32, kind: &str) -> Line {
-    (time, from, What::Send(datagram(from, to, kind, time), Vec::new()))
+    send_bytes(time, from, to, kind, 0)
 }
 
 /// A datagram that was sent one unit of time before.
-fn deliver(time: u64, from: u32, to: u32, kind: &str) -> Line {
-    (time, to, What::Deliver(datagram(from, to, kind, time - 1)))
+fn deliver_bytes(time: u64, from: u32, to: u32, kind: &str, payload: u64) -> Line {
+    let (from, sent, kind) = (NodeId(from), VirtualTime(time - 1), Kind::new(kind));
+    (time, to, Act::Given(Input::Datagram { from, sent, kind, part: 0, payload }))
 }
 
-fn emit(time: u64, node: u32, text: &str) -> Line {
-    (time, node, What::Event(text.into()))
+fn deliver(time: u64, from: u32, to: u32, kind: &str) -> Line {
+    deliver_bytes(time, from, to, kind, 0)
+}
+
+fn value(tree: &str) -> Value {
+    Value { tree: tree.into(), bytes: digest(tree), text: None }
+}
+
+fn emit(time: u64, node: u32, tree: &str) -> Line {
+    (time, node, Act::Did(Output::Event(value(tree))))
+}
+
+fn crash(time: u64) -> Line {
+    (time, 0, Act::Death("Crash".into()))
+}
+
+/// How two logs are compared. Node 0 has drawn so much in the new one.
+#[derive(Clone, Copy)]
+struct Terms {
+    ends: [u64; 2],
+    room: usize,
+    window: usize,
+    draws: u64,
+}
+
+const USUAL: Terms = Terms { ends: NO_END, room: 1000, window: WINDOW_BYTES, draws: 0 };
+
+fn compare(
+    logs: [&[Line]; 2],
+    terms: Terms,
+    on_leaves: &mut dyn FnMut(Differing<'_>),
+) -> Result<Parting, Error> {
+    let pieces = [0, 1].map(|side| {
+        let (sender, pieces) = channel();
+        for ((time, node, act), index) in logs[side].iter().cloned().zip(0..) {
+            let draws = if (side, node) == (1, 0) { terms.draws } else { 0 };
+            let deed = Deed { index, time: VirtualTime(time), node: NodeId(node), draws, act };
+            sender.send(Piece::Deeds(compact::encode(&deed))).unwrap();
+        }
+        sender.send(Piece::End(VirtualTime(terms.ends[side]))).unwrap();
+        pieces
+    });
+    Parting::of(Moments::new(pieces, terms.window), terms.room, on_leaves)
 }
 
 fn parting(old: &[Line], new: &[Line]) -> Parting {
-    parting_up_to(old, new, [VirtualTime::NEVER; 2])
+    compare([old, new], USUAL, &mut |_| {}).unwrap()
 }
 
-fn parting_up_to(old: &[Line], new: &[Line], ends: [VirtualTime; 2]) -> Parting {
-    let [old, new] = [old, new].map(|lines| {
-        let mut instants = Instants::default();
-        for ((time, node, what), index) in lines.iter().cloned().zip(0..) {
-            let (time, node, id) = (VirtualTime(time), Some(NodeId(node)), EventId(index));
-            let (cause, decided, routine) = (None, false, false);
-            instants.push(Entry {
-                index,
-                time,
-                id,
-                cause,
-                node,
-                boot: 1,
-                peer_boot: 1,
-                decided,
-                routine,
-                what,
-            });
-        }
-        instants.all
-    });
-    compare(&old, &new, ends, &HashSet::from(["n0", "n1", "n2"]))
+fn listed(parting: &Parting) -> Vec<String> {
+    let sorted = BTreeSet::from_iter(parting.sightings.iter().map(|(it, at)| (at.time, it.to_string())));
+    sorted.into_iter().map(|(_, text)| text).collect()
 }
 
-/// The differences, once it has been seen that swapping the builds mirrors them. The odds rest on that.
 fn differences(old: &[Line], new: &[Line]) -> Vec<String> {
-    let [there, back] =
-        [parting(old, new), parting(new, old)].map(|it| it.sightings.into_iter().map(|it| it.difference));
-    let there = Vec::from_iter(there);
-    assert_eq!(there, Vec::from_iter(back.map(|it| it.mirrored())));
-    there.iter().map(ToString::to_string).collect()
+    listed(&parting(old, new))
+}
+
+/// Whether the old build's `salted` log excuses all in which the new one differs, if node 0 has so many more `draws` there.
+fn is_excused([old, new, salted]: [&[Line]; 3], draws: u64) -> bool {
+    let mut inquiry = Inquiry::default();
+    let found = compare([old, new], Terms { draws, ..USUAL }, &mut |it| inquiry.ask(it)).unwrap();
+    compare([old, salted], USUAL, &mut |it| inquiry.vouch(it)).unwrap();
+    let drawn = inquiry.drawn();
+    assert!(!found.sightings.is_empty());
+    found.sightings.keys().flat_map(Difference::subjects).all(|subject| drawn.contains(subject))
 }
 
 #[test]
-fn keys_and_nonces_are_details_and_the_ids_of_requests_no_difference() {
-    assert_eq!(
-        differences(&[emit(1, 0, "Sent req=17 to n1")], &[emit(1, 0, "Sent req=90210 to n1")]),
-        [""; 0]
-    );
-    for (old, new) in [
-        (
-            "Encrypted with key abdf43, nonce 000000021234567812345678",
-            "Encrypted with key 123456, nonce 020000001234567812345678",
-        ),
-        ("Encrypted with key abcdef", "Encrypted with key 0bcdef"),
-        ("Chose 18446744073709551615", "Chose 922337203685477580"),
-        ("Session \"ZrjbGzydwGoGuwL+a7/Qx9TTbe\"", "Session \"k3/PlmnoQrs+tuvWxyzabcdEfg\""),
-        ("Session { key: \"ZrjbGzyd\" }", "Session { key: \"k3/Plm+o\" }"),
-        ("Session(\"password\", n1)", "Session(\"QxwTTbe=\", n1)"),
-        ("Dialled 12D3KooWQYhTNQdmr3ArTeUHRYzFg94B", "Dialled 12D3KooWAbcTNQdmr3ArTeUHRYzFg777"),
-    ] {
-        let Parting { details, parted_at, compared, .. } = parting(&[emit(1, 0, old)], &[emit(1, 0, new)]);
-        assert!(details.iter().all(|(kind, way)| kind.contains(": the text") && *way == Way::Other), "{old}");
-        assert_eq!((details.is_empty(), parted_at.len(), compared), (false, 0, 2), "{old}");
-    }
-}
-
-#[test]
-fn a_word_an_item_and_a_number_each_lean_one_way() {
+fn a_leaf_is_named_by_its_path_and_leans_one_way() {
     for (old, new, expected) in [
         (
-            "Ended req=1: pong",
-            "Ended req=1: unanswered",
-            "on a timer, more `event Ended unanswered`, less `event Ended pong`",
+            "Stored { peer: 1, seq: 2 }",
+            "Stored { peer: 1, seq: 3 }",
+            "more `event Stored: the number after seq`",
         ),
-        ("Found n1, n2", "Found n1", "on a timer, less `event Found: its items`"),
-        ("Stored n1 seq 2", "Stored n1 seq 3", "on a timer, more `event Stored: the number after seq`"),
-        ("Took(1.5s)", "Took(900ms)", "on a timer, less `event Took: the number`"),
-        ("Left 0", "Left 18446744073709551615", "on a timer, more `event Left: the number`"),
-        ("Ratio(0.5)", "Ratio(-inf)", "on a timer, less `event Ratio: the number`"),
+        ("Answered { req: 3 }", "Answered { req: 1 }", "less `event Answered: the number after req`"),
+        ("Left(0)", "Left(18446744073709551615)", "more `event Left: the number`"),
+        ("Expires(9007199254740992)", "Expires(9007199254740993)", "more `event Expires: the number`"),
+        ("Ratio(0.5)", "Ratio(-inf)", "less `event Ratio: the number`"),
+        ("Phi { phi: 8.0 }", "Phi { phi: 8e-9 }", "less `event Phi: the number after phi`"),
+        ("Span(1, 2)", "Span(1, 3)", "more `event Span: the number in place 2`"),
+        ("Span([1, 2])", "Span([2, 1])", "other `event Span: its order`"),
+        ("Found([1, 2])", "Found([2])", "less `event Found: its items`"),
+        ("Key((1, 2, 3, 4))", "Key((1, 9, 3, 0))", "other `event Key: the number`"),
+        ("Has({1: 5, 2: 6})", "Has({1: 5, 2: 7})", "more `event Has: the number in place 1.2`"),
+        ("Got { a: 1 }", "Got { a: 1, b: 2 }", "more `event Got: the field b`"),
+        ("Is(\"a, b)\")", "Is(\"a, c)\")", "more `event Is: the text`"),
+        ("Learnt(\"2001:db8::1\")", "Learnt(\"2001:db8:1::\")", "less `event Learnt: the text`"),
+        ("Text(\"a\\\"<b\")", "Text(\"a\\\">b\")", "more `event Text: the text`"),
+        ("At([::1]:80)", "At([::2]:80)", "more `event At: the text`"),
+        ("-3", "4", "more `event: the number`"),
         (
-            "Moved { from: n1, to: n2 }",
-            "Moved { from: n2, to: n1 }",
-            "on a timer, other `event Moved from to`",
+            "Ended { a: 1, end: Closed }",
+            "Ended { a: 1, end: TimedOut }",
+            "more `event Ended: the variant after end = TimedOut`, less `event Ended: the variant after end = Closed`",
         ),
-        ("Found { all: [n1, n2] }", "Found { all: [n2, n1] }", "on a timer, other `event Found: its order`"),
-        ("Span([1, 2])", "Span([2, 1])", "on a timer, other `event Span: its order`"),
-        ("Span(1, 2)", "Span(1, 3)", "on a timer, more `event Span: the number in place 2`"),
-        ("Span([1, 4])", "Span([2, 3])", "on a timer, more `event Span: the number`"),
-        ("Stored abdf43 7", "Stored abdf43 8", "on a timer, more `event Stored: the number in place 2`"),
-        (
-            "Peer { ok: true, out: false }",
-            "Peer { ok: false, out: true }",
-            "on a timer, more `event Peer ok false out true`, less `event Peer ok true out false`",
-        ),
-        (
-            "Is(\"leader\")",
-            "Is(\"TimedOut\")",
-            "on a timer, more `event Is TimedOut`, less `event Is leader`",
-        ),
-        ("-3", "4", "on a timer, more `event: the number`"),
-        ("Found n1", "Found n2", "on a timer, other `event Found`"),
     ] {
-        assert_eq!(differences(&[emit(1, 0, old)], &[emit(1, 0, new)]), [expected]);
+        let found = parting(&[emit(1, 0, old)], &[emit(1, 0, new)]);
+        assert_eq!(listed(&found), [format!("on a timer, {expected}")]);
+        assert!(
+            found.parted_at.is_empty() && found.sightings.keys().all(|it| it.subjects().len() == 1),
+            "{old}"
+        );
     }
 }
 
@@ -150,47 +160,42 @@ fn a_difference_ends_the_comparison_only_for_the_nodes_that_it_reaches() {
         differences(&old, &new),
         ["on a timer, more `event Restless`", "on a timer, more `event Cross`, less `event Calm`"]
     );
-    let Parting { outputs, compared, families, .. } = parting(&old, &new);
-    assert_eq!((outputs, compared, families["event Glad"], families["event Calm"]), (7, 5, false, true));
+    let (found, families) = (parting(&old, &new), parting(&old, &new).families());
+    assert_eq!(
+        (found.outputs, found.compared, families["event Glad"], families["event Calm"]),
+        (7, 5, false, true)
+    );
 }
 
 #[test]
-fn requests_that_look_alike_and_swap_places_are_no_difference_at_their_receiver() {
-    let log = |[first, second]: [&str; 2]| {
-        let asked = [emit(1, 0, &format!("Asked {first}")), emit(1, 0, &format!("Asked {second}"))];
-        let sent = [send(1, 0, 1, "Request"), send(1, 0, 1, "Request")];
-        [&asked[..], &sent, &[deliver(2, 0, 1, "Request"), send(2, 1, 0, first)]].concat()
+fn another_payload_is_a_difference_that_hides_nothing_behind_it() {
+    let log = |payload, heard| {
+        [send_bytes(1, 0, 1, "Put", payload), deliver_bytes(2, 0, 1, "Put", payload), emit(2, 1, heard)]
     };
     assert_eq!(
-        differences(&log(["Ping", "Find"]), &log(["Find", "Ping"])),
-        ["on a timer, other `datagrams: their order to one address`"]
+        differences(&log(1, "Stored"), &log(2, "Refused")),
+        [
+            "on a timer, other `datagram Put: its payload`",
+            "on a datagram Put, more `event Refused`, less `event Stored`"
+        ]
     );
-    assert!(parting(&log(["Ping", "Find"]), &log(["Find", "Ping"])).is_shuffled);
-    assert!(!parting(&log(["Ping", "Find"]), &log(["Ping", "Talk"])).is_shuffled);
 }
 
 #[test]
-fn requests_have_changed_places_if_all_their_ids_have_and_not_if_those_are_shifted() {
-    let log = |ids: [u32; 2]| {
-        ids.map(|request| {
-            let mut sent = datagram(0, 1, "Find", 1);
-            sent.label.request = request;
-            (1, 0, What::Send(sent, Vec::new()))
-        })
-    };
-    assert_eq!(differences(&log([1, 2]), &log([2, 1])).len(), 1);
-    assert_eq!(differences(&log([1, 2]), &log([2, 4])), [""; 0]);
-    let told = |ids: [u32; 3]| {
-        Vec::from_iter(
-            ids.iter().zip([7, 8, 7]).map(|(id, far)| emit(1, 0, &format!("Sent req={id} far {far}"))),
-        )
-    };
-    assert_eq!(differences(&told([1, 2, 3]), &told([3, 4, 5])), [""; 0]);
+fn datagrams_to_one_address_have_changed_places_unless_their_payloads_are_only_shifted() {
+    let log = |payloads: [u64; 2]| payloads.map(|payload| send_bytes(1, 0, 1, "Find", payload));
+    let swapped = parting(&log([1, 2]), &log([2, 1]));
+    assert_eq!(listed(&swapped), ["on a timer, other `datagrams: their order to one address`"]);
+    assert!(swapped.is_shuffled && swapped.parted_at.len() == 1);
+    assert_eq!(differences(&log([1, 2]), &log([2, 4])), ["on a timer, other `datagram Find: its payload`"]);
+    let kinds = |kinds: [&str; 2]| kinds.map(|kind| send(1, 0, 1, kind));
+    assert_eq!(differences(&kinds(["Ping", "Find"]), &kinds(["Find", "Ping"])), listed(&swapped));
+    assert!(!parting(&kinds(["Ping", "Find"]), &kinds(["Ping", "Talk"])).is_shuffled);
 }
 
 #[test]
 fn a_turn_that_a_crash_cut_short_leans_no_way() {
-    let log = |kind| [send(1, 0, 1, kind), (1, 0, What::Crash)];
+    let log = |kind| [send(1, 0, 1, kind), crash(1)];
     assert_eq!(
         differences(&log("Ping"), &log("Find")),
         ["on a fault, other `datagram Find` and `datagram Ping`"]
@@ -205,54 +210,36 @@ fn an_output_that_only_waits_for_another_leans_no_way() {
         differences(&log("Ping", "Find"), &log("Find", "Ping")),
         ["on a timer, other `datagram Find` and `datagram Ping`"]
     );
-    assert_eq!(differences(&log("Ping", "Talk"), &log("Find", "Talk")).len(), 1);
-    assert_eq!(differences(&log("Ping", "Ping"), &log("Find", "Ping")).len(), 1);
+    let leaning = ["on a timer, more `datagram Find`, less `datagram Ping`"];
+    assert_eq!(differences(&log("Ping", "Talk"), &log("Find", "Talk")), leaning);
+    assert_eq!(differences(&log("Ping", "Ping"), &log("Find", "Ping")), leaning);
 }
 
 #[test]
-fn what_a_log_has_at_its_last_instant_is_compared_and_what_it_lacks_is_not() {
+fn an_earlier_end_is_a_difference_unless_one_before_it_may_be_its_cause() {
     let (done, silent) = ([deliver(2, 1, 0, "Pong"), emit(2, 0, "Done")], [deliver(2, 1, 0, "Pong")]);
-    let found = |old: &[Line], new: &[Line], ends: [u64; 2]| {
-        parting_up_to(old, new, ends.map(VirtualTime)).sightings.len()
-    };
-    assert_eq!([found(&done, &silent, [2, 9]), found(&silent, &done, [9, 2])], [1, 1]);
-    assert_eq!([found(&done, &silent, [9, 2]), found(&silent, &done, [2, 9])], [0, 0]);
-    assert_eq!([found(&done, &[], [2, 9]), found(&done, &[], [9, 2])], [1, 0]);
+    let found =
+        |logs: [&[Line]; 2], ends| listed(&compare(logs, Terms { ends, ..USUAL }, &mut |_| {}).unwrap());
+    assert_eq!(found([&done, &silent], [2, 9]), ["on a datagram Pong, less `event Done`"]);
+    assert_eq!(found([&done, &silent], [9, 2]), ["on a datagram Pong, less `event Done`"]);
+    assert_eq!(found([&done, &[]], [9, 1]), ["on its end, less `the run: its length`"]);
+    assert_eq!(found([&done, &done], [2, 9]), ["on its end, more `the run: its length`"]);
 }
 
 #[test]
 fn a_number_is_compared_in_both_ways_and_among_outputs_that_have_changed_places() {
     let log = |first, second| [emit(1, 0, first), emit(2, 0, second)];
-    assert_eq!(differences(&log("Has 5", "Has 5"), &log("Has 6", "Has 4")).len(), 2);
+    assert_eq!(differences(&log("Has(5)", "Has(5)"), &log("Has(6)", "Has(4)")).len(), 2);
     let at_once = |first, second| [emit(1, 0, first), emit(1, 0, second)];
-    assert_eq!(differences(&at_once("Has 1", "Has 2"), &at_once("Has 2", "Has 1")), [""; 0]);
-    assert_eq!(differences(&at_once("Has n1 1", "Has n2 2"), &at_once("Has n2 3", "Has n1 1")).len(), 1);
-}
-
-/// Each log is of one node, which has one output at each instant, so nothing may differ unseen.
-#[test]
-fn any_edit_of_a_generated_log_is_a_difference() {
-    let mut rng = fastrand::Rng::with_seed(1);
-    let output = |rng: &mut fastrand::Rng, time| {
-        let ([one, other], word) = ([rng.u32(1..3), rng.u32(1..3)], ["Ping", "Find"][rng.usize(..2)]);
-        match rng.u8(..4) {
-            0 => send(time, 0, one, word),
-            1 => emit(time, 0, &format!("{word}({one}, {other})")),
-            2 => emit(time, 0, &format!("{word} [n{one}, n{other}]")),
-            _ => emit(time, 0, &format!("Got {{ from: n{one}, kind: {word}, seq: {other} }}")),
-        }
-    };
-    for _ in 0..3000 {
-        let old = Vec::from_iter((0..20).map(|time| output(&mut rng, time)));
-        let (mut new, at) = (old.clone(), rng.usize(..old.len()));
-        new[at] = output(&mut rng, at as u64);
-        assert_eq!(differences(&old, &new).is_empty(), old == new, "{:?} and {:?}", old[at], new[at]);
-    }
+    assert_eq!(differences(&at_once("Has(1)", "Has(2)"), &at_once("Has(2)", "Has(1)")), [""; 0]);
+    assert_eq!(differences(&at_once("Has(1, 1)", "Has(2, 2)"), &at_once("Has(2, 3)", "Has(1, 1)")).len(), 1);
 }
 
 #[test]
 fn a_node_that_is_given_other_inputs_before_any_has_differed_is_a_difference() {
-    let asked = [send(1, 0, 1, "Put"), deliver(2, 0, 1, "Put"), (3, 1, What::Synced), send(3, 1, 0, "Ack")];
+    let synced = Input::Other { noun: "the end of a sync".into(), text: String::new(), interrupts: false };
+    let asked =
+        [send(1, 0, 1, "Put"), deliver(2, 0, 1, "Put"), (3, 1, Act::Given(synced)), send(3, 1, 0, "Ack")];
     assert_eq!(differences(&asked, &asked[..2]), ["on other inputs, less `inputs: the end of a sync`"]);
     assert_eq!(differences(&asked, &asked[..1]), ["on other inputs, less `inputs: a datagram Put`"]);
     assert_eq!(differences(&asked, &[]), ["on a timer, less `datagram Put`"]);
@@ -260,17 +247,16 @@ fn a_node_that_is_given_other_inputs_before_any_has_differed_is_a_difference() {
 
 #[test]
 fn an_exit_is_an_output_and_hides_no_other() {
-    let exit = [What::Exit(Exit::Status(1)), What::Crash, What::Killed(0)].map(|what| (1, 0, what));
+    let exit = [(1, 0, Act::Did(Output::Exit("status 1".into()))), crash(1)];
     let served = [emit(1, 0, "Served")];
-    let [died] = &differences(&served, &exit)[..] else { panic!("one difference") };
-    assert!(died.starts_with("on a timer, more `exit") && died.ends_with("less `event Served`"), "{died}");
+    assert_eq!(differences(&served, &exit), ["on a timer, more `exit status`, less `event Served`"]);
     assert_eq!(differences(&[&served[..], &exit].concat(), &exit), ["on a timer, less `event Served`"]);
 }
 
 #[test]
 fn a_difference_hides_no_other_of_its_instant() {
     let wrong_sum = "on a timer, less `event Total: the number`".to_owned();
-    let (right, wrong) = (emit(1, 0, "Total 100"), emit(1, 0, "Total 0"));
+    let (right, wrong) = (emit(1, 0, "Total(100)"), emit(1, 0, "Total(0)"));
     let (hello, data) = (send(1, 0, 1, "Hello"), send(1, 0, 1, "Data"));
     let old = [hello.clone(), data.clone(), right];
     assert!(differences(&old, &[hello.clone(), wrong.clone()]).contains(&wrong_sum));
@@ -281,53 +267,51 @@ fn a_difference_hides_no_other_of_its_instant() {
 
 #[test]
 fn a_value_that_is_drawn_does_not_vouch_for_its_neighbours() {
-    for [old, redrawn, wrong] in [
-        ["Stored(\"0x1f\", 3)", "Stored(\"0x2e\", 3)", "Stored(\"0x1f\", 4)"],
-        ["Stored 0x1f 3", "Stored 0x2e 3", "Stored 0x1f 4"],
+    for [old, salted, wrong] in [
+        ["Stored(\"0x1f\", 3)", "Stored(\"0x2e\", 3)", "Stored(\"0x3d\", 4)"],
+        ["\"Stored 0x1f 3\"", "\"Stored 0x2e 3\"", "\"Stored 0x3d 4\""],
         ["Stored([1, 2], 86400)", "Stored([7, 9], 86400)", "Stored([1, 2], 360)"],
         ["P { a: Some(1), b: Some(3) }", "P { a: Some(9), b: Some(3) }", "P { a: Some(1), b: Some(2) }"],
-        ["Has {1: 100, 2: 200}", "Has {2: 200, 1: 100}", "Has {1: 0, 2: 0}"],
-        ["Has {1: 100, 2: 200}", "Has {2: 200, 1: 100}", "Has {1: 200, 2: 100}"],
-        ["Has {1: 100, 2: 200}", "Has {8: 200, 9: 100}", "Has {1: 0, 2: 0}"],
-        ["Has [71, 3]", "Has [52, 3]", "Has [98, 4]"],
-        ["Has [71, 3]", "Has [3, 52]", "Has [98, 4]"],
-        ["Has [71, 3, 4]", "Has [52, 3, 4]", "Has [98, 4, 3]"],
-        ["Has [71, 3]", "Has [52, 3]", "Has [98, 3, 3]"],
-        ["Has {1: 71, 2: 3, 3: 4}", "Has {3: 4, 1: 52, 2: 3}", "Has {1: 98, 2: 4, 3: 3}"],
-        ["Has([1, 2], [n1, n2])", "Has([2, 1], [n1, n2])", "Has([2, 1], [n2, n1])"],
+        ["Has({1: 100, 2: 200})", "Has({2: 200, 1: 100})", "Has({1: 0, 2: 0})"],
+        ["Has({1: 100, 2: 200})", "Has({2: 200, 1: 100})", "Has({1: 200, 2: 100})"],
+        ["Has({1: 100, 2: 200})", "Has({8: 200, 9: 100})", "Has({1: 0, 2: 0})"],
+        ["Has([71, 3])", "Has([52, 3])", "Has([98, 4])"],
+        ["Has([71, 3])", "Has([3, 52])", "Has([98, 4])"],
+        ["Has([71, 3, 4])", "Has([52, 3, 4])", "Has([98, 4, 3])"],
+        ["Has([71, 3])", "Has([52, 3])", "Has([98, 3, 3])"],
+        ["Has([(71, 1), (72, 2)])", "Has([(51, 2), (52, 1)])", "Has([(91, 0), (92, 0)])"],
+        ["Has({1: 71, 2: 3, 3: 4})", "Has({3: 4, 1: 52, 2: 3})", "Has({1: 98, 2: 4, 3: 3})"],
+        ["Has(11, [[], [5]])", "Has(12, [[], [5]])", "Has(13, [[5], []])"],
     ] {
-        let [drawn, found] = [redrawn, wrong].map(|new| parting(&[emit(1, 0, old)], &[emit(1, 0, new)]));
-        let is_unexcused = |(kind, _): &(String, _)| {
-            drawn.varied.get(kind).is_none_or(|drawn| !found.varied[kind].is_subset(drawn))
-        };
-        assert!(found.details.iter().any(is_unexcused), "{wrong}");
+        let [old, salted, new] = [old, salted, wrong].map(|tree| [emit(1, 0, tree)]);
+        assert!(is_excused([&old, &salted, &salted], 1) && !is_excused([&old, &new, &salted], 1), "{wrong}");
     }
 }
 
 #[test]
-fn no_text_is_taken_for_a_key_by_its_spelling() {
-    for (old, new, expected) in [
-        ("Fetching { blocks: 10..20 }", "Fetching { blocks: 10..11 }", "less"),
-        ("Keyed { cipher: Aes256 }", "Keyed { cipher: Aes128 }", "other"),
-        ("Http200", "Http500", "other"),
-        ("ConnectionClosedAfterAnIdleTimeout", "ConnectionClosedAfterAProtocolError", "other"),
-        ("Phi { phi: 8.0 }", "Phi { phi: 8e-9 }", "less"),
-        ("answered req=7: 16 records", "answered req=7: 0 records", "less"),
-        ("Expires 1700000000000", "Expires 1700000000001", "other"),
-    ] {
-        let found = differences(&[emit(1, 0, old)], &[emit(1, 0, new)]);
-        assert!(
-            found.len() == 1 && found[0].starts_with(&format!("on a timer, {expected}")),
-            "{old}: {found:?}"
-        );
-    }
+fn a_value_is_excused_only_behind_other_draws_and_where_a_salt_gets() {
+    let log = |payload: u64, heard: u64, own: u64| {
+        let [heard, own] = [heard, own].map(|number| format!("Has({number})"));
+        [
+            send_bytes(1, 0, 1, "Key", payload),
+            deliver_bytes(2, 0, 1, "Key", payload),
+            emit(2, 1, &heard),
+            emit(2, 2, &own),
+        ]
+    };
+    let (old, salted) = (log(1, 1, 1), log(2, 2, 2));
+    assert!(is_excused([&old, &log(3, 3, 1), &salted], 1));
+    assert!(!is_excused([&old, &log(3, 3, 1), &salted], 0), "both builds drew the same");
+    assert!(!is_excused([&old, &log(1, 3, 1), &salted], 1), "its node has heard the same");
+    assert!(!is_excused([&old, &log(3, 3, 3), &salted], 1), "its node has heard nothing");
+    assert!(!is_excused([&old, &log(3, 3, 1), &salted[..1]], 1), "the salt has parted its node");
 }
 
 #[test]
 fn a_crash_is_another_input_only_if_it_treats_a_file_of_both_builds_otherwise() {
     let log = |kept: &[&str], lost: &[&str]| {
         let [kept, lost] = [kept, lost].map(|names| names.iter().map(ToString::to_string).collect());
-        [(1, 0, What::Crash), (1, 0, What::Kept { kept, lost })]
+        [crash(1), (1, 0, Act::Kept(kept, lost))]
     };
     assert_eq!(differences(&log(&["vote"], &[]), &log(&["vote", "notes"], &["log"])), [""; 0]);
     assert_eq!(
@@ -337,49 +321,77 @@ fn a_crash_is_another_input_only_if_it_treats_a_file_of_both_builds_otherwise() 
 }
 
 #[test]
-fn an_item_that_moves_to_another_list_and_a_sign_are_differences() {
-    for (old, new) in [
-        ("Owners {\"n1\": [1, 2], \"n2\": [3, 4]}", "Owners {\"n1\": [1, 2, 3, 4], \"n2\": []}"),
-        ("Shards({1: [1, 2], 2: [3]})", "Shards({1: [1], 2: [2, 3]})"),
-        ("Buckets([[], [5]])", "Buckets([[5], []])"),
-        ("Buckets([[], [n1]])", "Buckets([[n1], []])"),
-        (
-            "Table([B { at: 4, peers: [] }, B { at: 5, peers: [3] }])",
-            "Table([B { at: 4, peers: [3] }, B { at: 5, peers: [] }])",
-        ),
-        ("Addr([1::2]:80)", "Addr([::1:2]:80)"),
-        ("Text(\"a<b\")", "Text(\"a>b\")"),
-        ("Text(\"x+1\")", "Text(\"x*1\")"),
-        ("Text(\"##--\")", "Text(\"#-#-\")"),
-    ] {
-        let found = differences(&[emit(1, 0, old)], &[emit(1, 0, new)]);
-        assert!(found.len() == 1 && found[0].ends_with(": its shape`"), "{old}: {found:?}");
-    }
-    let [old, new] = ["Has 0xa1 [[], [5]]", "Has 0xb2 [[5], []]"].map(|text| [emit(1, 0, text)]);
-    assert!(differences(&old, &new).concat().contains(": its shape"), "a key hides it");
-}
-
-#[test]
-fn a_field_called_req_is_no_id_of_a_request() {
-    assert_eq!(
-        differences(&[emit(1, 0, "Quorum { req: 3 }")], &[emit(1, 0, "Quorum { req: 1 }")]),
-        ["on a timer, less `event Quorum: the number after req`"]
-    );
-}
-
-#[test]
 fn the_value_that_a_node_is_left_with_is_compared() {
     let log = |values: [(&str, &str); 2]| {
-        values.map(|(name, text)| (1, 0, What::Publish(name.into(), Default::default(), text.into())))
+        values.map(|(name, tree)| (1, 0, Act::Did(Output::Value(name.into(), value(tree)))))
     };
     let swapped = |one, other| differences(&log([one, other]), &log([other, one]));
     assert_eq!(
         swapped(("role", "Leader"), ("role", "Follower")),
         ["on a timer, other `value role: its last value`"]
     );
-    assert_eq!(
-        swapped(("height", "1"), ("height", "2")),
-        ["on a timer, other `value height: its last value`"]
-    );
     assert_eq!(swapped(("peer a", "1"), ("peer b", "2")), [""; 0]);
+}
+
+#[test]
+fn a_set_that_was_read_back_in_another_order_is_the_same() {
+    let log = |tree| [(1, 0, Act::Did(Output::Event(Value { bytes: 1, ..value(tree) })))];
+    assert_eq!(differences(&log("Has([1, 2], {3: 4, 5: 6})"), &log("Has([2, 1], {5: 6, 3: 4})")), [""; 0]);
+}
+
+/// A tree in serde's notation, or now and then a text that breaks it.
+fn tree(rng: &mut Rng, depth: u32) -> String {
+    let mut items = |lead: &dyn Fn(usize) -> String| {
+        let count = rng.usize(..5);
+        Vec::from_iter((0..count).map(|at| lead(at) + &tree(rng, depth.saturating_sub(1)))).join(", ")
+    };
+    let (list, map, fields) = match depth {
+        0 => Default::default(),
+        _ => (items(&|_| String::new()), items(&|at| format!("{at}: ")), items(&|at| format!("f{at}: "))),
+    };
+    match rng.u8(..if depth == 0 { 3 } else { 8 }) {
+        0 => rng.u8(..3).to_string(),
+        1 => ["None", "true", "\"a b\"", "\"a, ]\"", "'('", "\"a  b\""][rng.usize(..6)].into(),
+        2 => ["0.0", "-0.0", "1.0", "é", "1: 2", "1)", "1 { "][rng.usize(..7)].into(),
+        3 => format!("[{list}]"),
+        4 => format!("({list})"),
+        5 => format!("Some({list})"),
+        6 => format!("{{{map}}}"),
+        _ => format!("Part {{ {fields} }}"),
+    }
+}
+
+/// The oracle compares the logs themselves. Each instant has one output, so its order is no excuse.
+#[test]
+fn generated_logs_that_differ_anywhere_are_never_green_however_small_the_caps() {
+    let output = |rng: &mut Rng, time| match rng.u8(..4) {
+        0 => send_bytes(time, rng.u32(..2), rng.u32(2..4), ["Ping", "Find"][rng.usize(..2)], rng.u64(..2)),
+        _ => emit(time, rng.u32(..2), &format!("Got({})", tree(rng, 2))),
+    };
+    for seed in 0..3000 {
+        let rng = &mut Rng::with_seed(seed);
+        let old = Vec::from_iter((0..10).map(|time| output(rng, time)));
+        let mut new = old.clone();
+        for at in Vec::from_iter((0..rng.u8(..4)).map(|_| rng.usize(..old.len()))) {
+            match &mut new[at].2 {
+                Act::Did(Output::Event(event)) if rng.bool() => {
+                    let (from, to) = [("1", "2"), ("[", "[[], "), (", ", ","), ("f1", "f0")][rng.usize(..4)];
+                    *event = value(&event.tree.replacen(from, to, 1));
+                }
+                _ => new[at] = output(rng, at as u64),
+            }
+        }
+        let all = parting(&old, &new);
+        assert_eq!(all.sightings.is_empty(), old == new, "{seed}");
+        let capped = compare([&old, &new], Terms { room: 4, ..USUAL }, &mut |_| {}).unwrap();
+        assert_eq!(capped.is_full, all.sightings.len() > 4, "{seed}");
+    }
+}
+
+#[test]
+fn a_moment_that_does_not_fit_the_window_is_not_compared() {
+    let terms = Terms { window: 4 * size_of::<Deed>(), ..USUAL };
+    let log = |step: u64| Vec::from_iter((0..8).map(|count| emit(count * step, 0, "Tick")));
+    assert!(compare([&log(1), &log(1)], terms, &mut |_| {}).is_ok());
+    assert!(compare([&log(0), &log(0)], terms, &mut |_| {}).is_err());
 }

@@ -1,5 +1,7 @@
 # Twin runs under one schedule
 
+[A new comparison](twin-runs-need-evidence.md) has replaced all of this but the one schedule.
+
 ## The problem
 
 After [the excuses were removed](twin-runs-excuse-nothing.md), 12 of 14 harmless edits of the `discv5` crate had no answer, and the rules were then changed again without a measurement. Three bugs were open:

@@ -1,17 +1,15 @@
 # NM4. A number beside a key counts as drawn at random
 
-Status: limit
+Status: fixed
 
-**Found by** a tester of twin runs, a model. Class: false green. It was in no release.
+**Found by** a tester of twin runs, a model. Class: false green.
 
-**Cause.** All values after one word were one detail, so a key vouched for its neighbours, and a map's order for its values.
+**How it showed.** A wrong count was green if it stood in a list, a map or a field beside values that the old build draws.
 
-**Fix.** Each field, each place of a tuple, and a map's keys and its values, is a detail of its own. The same values in another order are an order, and the same keys and values in other entries are a detail too. See [the rules](../twin-runs-excuse-nothing.md#where-the-comparison-gave-up).
+**Cause.** A detail was excused as a whole, once enough of its values had varied.
 
-That left the elements of a list, the values of a map, and one field in all events of a kind. Now [each value is judged by itself](../twin-runs-under-one-schedule.md#which-values-are-drawn).
+**Fix.** In [the new comparison](../twin-runs-need-evidence.md#draws) each element of a list, each entry of a map and each word of a text must be seen to vary by itself, in its own run. A value that has only moved does not count.
 
-**Tests.** `a_drawn_value_excuses_no_other_of_its_list_its_map_or_its_field` and `a_value_that_is_drawn_does_not_vouch_for_its_neighbours`, which failed without their fixes, and `coins_and_short_keys_may_be_drawn_anew`.
+**Test.** `a_drawn_value_excuses_no_other_of_its_list_its_map_or_its_field`, `a_value_that_is_drawn_does_not_vouch_for_its_neighbours` and `beside_a_redraw_only_a_wrong_function_of_a_draw_can_be_green`.
 
-**Limit.** Where the old build draws which items a list has, all of them vary, and only a lean shows. Beside values with few outcomes, a few that never vary pass for chance. So do values that no redraw reaches.
-
-No case: the old build is itself seen to vary those values, or to leave them alike by chance, so no answer is known to be right.
+**Cost.** A list of coins that is tossed anew may need an entry. What is left, a wrong value in a place that is drawn itself, is the limit of DB1.

@@ -1,15 +1,15 @@
 # NV5. One drawn value excuses the later values of its field, if the node jitters a timer
 
-Status: open
+Status: fixed
 
-**Found by** a tester, a model. Class: false green. It was in no release.
+**Found by** a tester, a model. Class: false green.
 
-**How it shows.** A node sets a jittered timer and emits `Num { n: random }`. At each later tick it emits `Num { n: 7 }`. The new build draws once more before the first, and emits `Num { n: 0 }` at each tick. 200 seeds give exit status 0. Without the jitter they give 106, and without the further draw 105.
+**How it showed.** A node set a jittered timer and emitted a random number, and at each later tick a 7. The new build drew once more, and emitted a 0 at each tick. That gave exit status 0.
 
-**Cause.** A salt moves the jittered timer, so the node parts at once in each salted execution. Its later values count as neither varied nor steady, and `Redrawn::is_drawn` needs only one that varied. No lean shows, since a seed votes with its first difference, which is the drawn one.
+**Cause.** A salt moves the timer, so the later values were never reached, and one that varied was enough.
 
-**The other side.** A harmless further draw always gives 106 if the first drawn value comes after a jittered timer.
+**Fix.** In [the new comparison](../twin-runs-need-evidence.md#draws) every single place must be seen to vary.
 
-**What would fix it.** A salt that begins only at the instant in question. To count each value that was not reached as steady would give 106 for a harmless further draw in most nodes that jitter a timer.
+**Test.** `a_drawn_value_excuses_none_that_no_salt_reaches`, which fails on the old comparison.
 
-No case: it repeats as described above with two builds of one node, but no script for that has been added to the open bugs.
+**Cost.** A harmless further draw needs an entry if its value comes after a jittered timer.

@@ -144,8 +144,8 @@ fn one_variant_in_place_of_another_is_a_change_although_both_recur() {
 }
 
 #[test]
-fn a_tuple_in_another_order_is_a_change() {
-    gives(105, LISTS_BACKWARDS, "`event Has: the variant in place 2 = Left`");
+fn a_tuple_in_another_order_is_not_green() {
+    gives(106, LISTS_BACKWARDS, "`event Has: the variant in place 2`");
 }
 
 #[test]
@@ -167,9 +167,7 @@ fn a_key_that_the_old_build_draws_may_differ_and_a_number_beside_it_may_not() {
     let project = project_with(REFACTORED);
     run(&project, "--seeds 0..60 --set habit=seals").exits(0).says("`event Sealed: the text`");
     edit(&project, REFACTORED | MISCOUNTS);
-    run(&project, "--seeds 0..60 --set habit=seals")
-        .exits(105)
-        .says("less `event Sealed: the number in place 2`");
+    run(&project, "--seeds 0..60 --set habit=seals").exits(106).says("`event Sealed: the number in place 2`");
 }
 
 #[test]

@@ -217,3 +217,12 @@ fn a_verdict_lists_every_failure_of_its_trace() {
     assert_eq!(Trace::decode(&file).as_ref(), Ok(&trace));
     assert!(!trace.supports(&first_only));
 }
+
+/// Release 0.6.0's own code encoded the sample. It noted which numbers are drawn in a way that is no longer read.
+#[test]
+fn a_twin_of_0_6_0_keeps_its_differences_and_is_not_whole() {
+    let verdict = Verdict::decode(include_bytes!("samples/twin-6.verdict")).unwrap();
+    let Some(seedbed_format::Twin::Compared(twins)) = verdict.twin else { panic!("{verdict:?}") };
+    assert_eq!(twins.differences[0].0.to_string(), "on a timer, more `event Asked: the number after nonce`");
+    assert!(!twins.is_whole && twins.excused.is_empty());
+}

@@ -284,8 +284,10 @@ fn a_value_that_is_drawn_does_not_vouch_for_its_neighbours() {
         ["Has(11, [[], [5]])", "Has(12, [[], [5]])", "Has(13, [[5], []])"],
     ] {
         let [old, salted, new] = [old, salted, wrong].map(|tree| [emit(1, 0, tree)]);
-        assert!(is_excused([&old, &salted, &salted], 1) && !is_excused([&old, &new, &salted], 1), "{wrong}");
+        assert!(!is_excused([&old, &new, &salted], 1), "{wrong}");
     }
+    let [old, salted, new] = ["Has([71, 3])", "Has([52, 3])", "Has([98, 3])"].map(|tree| [emit(1, 0, tree)]);
+    assert!(is_excused([&old, &new, &salted], 1));
 }
 
 #[test]

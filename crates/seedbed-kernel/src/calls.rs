@@ -42,6 +42,9 @@ pub trait Host {
     /// Shows what the node wrote to its standard output or error.
     fn print(&mut self, bytes: &[u8]);
 
+    /// Notes that code with no port has read a clock.
+    fn note_reading_by_scenario(&self) {}
+
     /// Whether every file call comes here. Otherwise files are refused, since some calls would reach real ones.
     fn guards_files(&self) -> bool {
         true

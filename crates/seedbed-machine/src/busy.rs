@@ -20,6 +20,16 @@ impl BusyTime {
     /// What a second before an exit may hold. Half a second of calls is 250,000 of them.
     pub const BOUND: Self = Self { total: Duration::from_millis(500), waiting: Duration::from_millis(20) };
 
+    /// The part that is not waiting.
+    pub fn of_calls(self) -> Self {
+        Self { total: self.total.saturating_sub(self.waiting), waiting: Duration::ZERO }
+    }
+
+    /// The larger of each part.
+    pub fn max(self, other: Self) -> Self {
+        Self { total: self.total.max(other.total), waiting: self.waiting.max(other.waiting) }
+    }
+
     pub fn exceeds(self, bound: Self) -> bool {
         self.total > bound.total || self.waiting > bound.waiting
     }
@@ -65,10 +75,11 @@ pub struct Deafness {
 pub struct Activity {
     /// Whether any thread does not wait for a time, an input or another thread.
     pub is_under_way: bool,
-    /// When each thread that has been busy last was.
+    /// When each thread that has been busy last was, as if the node had not been held up since.
     pub last_busy: Vec<VirtualTime>,
-    /// Its threads' time in the present second of the clock, and in the one before.
-    pub seconds: [BusyTime; 2],
+    /// What an exit is judged by: the most of its threads' time in the present second, in the one before, and at the orders
+    /// that may have ended a loop.
+    pub peak: BusyTime,
     /// How often their work has had to be interrupted, since it was [let run](crate::boot::HostedBoot::let_work_run).
     pub overruns: u32,
     /// When it left the run or last had such an overrun, and for how long any thread at all has been busy since.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::busy::Allowance;
 use crate::disk::{DiskUpdate, InodeId};
+use crate::port::Conditions;
 use crate::prefetch::Depth;
 use crate::process::Program;
 use crate::setup::Setup;
@@ -62,8 +63,12 @@ pub enum Question<'a> {
 /// A question for which the node's code may be run or inspected, apart from the run. Each has such a method too.
 #[derive(Serialize, Deserialize)]
 pub enum Inquiry<'a> {
-    Fate(Allowance),
-    LastLine { stream: u8, line: &'a [u8] },
+    /// It is run on under these conditions.
+    Fate(Allowance, Conditions),
+    LastLine {
+        stream: u8,
+        line: &'a [u8],
+    },
     Threads,
 }
 

@@ -16,6 +16,7 @@ use crate::busy::Allowance;
 use crate::disk::{DiskUpdate, InodeId};
 use crate::effects::Effects;
 use crate::messages::{Answer, CodeId, Fate, Handles, Hint, Inquiry, Order, Question, Summary};
+use crate::port::Conditions;
 use crate::process::{Code, Program};
 use crate::shards::Shards;
 use crate::streams::{Ends, Segment, StackCall, StackOutput};
@@ -153,8 +154,14 @@ impl dyn Nodes + '_ {
 
     /// Looks for a deadlock in the node's boot, and for a busy loop beyond its `allowance`. The boot may be run on
     /// for that. Whatever it does meanwhile is no part of the run, and it must get no further turn.
-    pub fn examine(&mut self, node: NodeId, allowance: Allowance, host: &mut dyn BootHost) -> Fate {
-        expect!(Fate, self.inquire(node, Inquiry::Fate(allowance), host))
+    pub fn examine(
+        &mut self,
+        node: NodeId,
+        allowance: Allowance,
+        conditions: Conditions,
+        host: &mut dyn BootHost,
+    ) -> Fate {
+        expect!(Fate, self.inquire(node, Inquiry::Fate(allowance, conditions), host))
     }
 
     /// The events that the adapter of an executable makes of a line that lacks its end. The boot may only be examined afterwards.

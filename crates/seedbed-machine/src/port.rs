@@ -170,6 +170,8 @@ pub struct Conditions {
     pub has_roamed: bool,
     /// For how long its machine has been suspended since it last started.
     pub slept: Duration,
+    /// For how long this boot has been paused or asleep.
+    pub halted: Duration,
     /// The MTU of its interface, unless it is the usual one.
     pub mtu: Option<u16>,
     /// What its work costs, if its processor is slow.

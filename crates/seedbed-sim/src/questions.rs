@@ -6,8 +6,6 @@ use std::cell::Cell;
 /// Whoever tests a condition clears what it wants to know first, and reads it afterwards.
 #[derive(Default)]
 pub(crate) struct Questions {
-    /// Whether it has read the clock.
-    pub has_read_clock: Cell<bool>,
     /// The earliest time that it has been told is not [reached](crate::View::has_reached).
     pub next_time: Cell<Option<VirtualTime>>,
     /// Whether it has asked a [watch](crate::Watch).

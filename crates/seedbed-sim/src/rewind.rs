@@ -2,6 +2,7 @@
 
 use crate::log::Log;
 use crate::record::RecordKind;
+use crate::run_clock::RunClock;
 use crate::view::View;
 use seedbed_format::VirtualTime;
 use std::ops::Range;
@@ -11,12 +12,15 @@ pub(crate) struct Rewind<'a> {
     log: &'a Log,
     shown: usize,
     past_time: Option<VirtualTime>,
+    clock: &'a RunClock,
+    clocks_past: Option<VirtualTime>,
 }
 
 impl Rewind<'_> {
     /// From now on the nodes are shown as they were at the position, and the clock reads this time.
     pub fn show_past(&self, time: VirtualTime) {
         self.log.past_time.set(Some(time));
+        self.clock.past.set(Some(time));
     }
 }
 
@@ -24,14 +28,16 @@ impl Drop for Rewind<'_> {
     fn drop(&mut self) {
         self.log.shown.set(self.shown);
         self.log.past_time.set(self.past_time);
+        self.clock.past.set(self.clocks_past);
     }
 }
 
 impl<'a> View<'a> {
     /// Moves only the position. The nodes and the clock are still shown as they are now.
     pub(crate) fn rewind(self, position: usize) -> Rewind<'a> {
-        let log = self.0.log();
-        Rewind { log, shown: log.shown.replace(position), past_time: log.past_time.get() }
+        let (log, clock) = (self.0.log(), self.clock());
+        let (past_time, clocks_past) = (log.past_time.get(), clock.past.get());
+        Rewind { log, shown: log.shown.replace(position), past_time, clock, clocks_past }
     }
 
     /// Whether the run as it was at this position passes `test`.

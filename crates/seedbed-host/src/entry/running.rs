@@ -106,6 +106,10 @@ impl Host for Seal {
         }
     }
 
+    fn note_reading_by_scenario(&self) {
+        current::CLOCK.note_reading();
+    }
+
     fn guards_files(&self) -> bool {
         state::TRAPS_SYSTEM_CALLS.get()
     }

@@ -5,7 +5,7 @@ use std::mem::MaybeUninit;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use seedbed_format::{NodeId, VirtualTime};
-use seedbed_sim::SplitMix64;
+use seedbed_sim::{RunClock, SplitMix64};
 
 use super::state::seal_state;
 
@@ -16,6 +16,8 @@ seal_state! {
     pub(crate) static NODE: Cell<Option<(NodeId, u32)>> = Cell::new(None);
     /// The time of the present or latest activation.
     pub(crate) static NOW: Cell<VirtualTime> = Cell::new(VirtualTime::ZERO);
+    /// The time for code that is no node's.
+    pub(crate) static CLOCK: RunClock = RunClock::at_start();
     /// How many nanoseconds the calendar of that activation's node is ahead.
     pub(crate) static SKEW: Cell<i64> = Cell::new(0);
     /// The state of the SplitMix64 generator that stands in for the operating system's.
@@ -29,6 +31,12 @@ pub(super) static IS_CONSTRUCTING: AtomicBool = AtomicBool::new(false);
 /// cannot have is absent, and not refused.
 pub(crate) fn is_constructing() -> bool {
     IS_CONSTRUCTING.load(Relaxed)
+}
+
+/// The time of whoever is running.
+#[inline]
+pub(crate) fn time() -> VirtualTime {
+    if NODE.get().is_some() { NOW.get() } else { CLOCK.time() }
 }
 
 /// The next number from [`ENTROPY`].

@@ -340,7 +340,7 @@ impl Nodes for RemoteNodes {
     fn inquire(&mut self, node: NodeId, inquiry: Inquiry<'_>, host: &mut dyn BootHost) -> Answer {
         match (self.summary_of(node), inquiry) {
             (None, inquiry) => self.local.inquire(node, inquiry, host),
-            (Some(Summary { idles: true, .. }), Inquiry::Fate(_)) => Answer::Fate(Fate::Idles),
+            (Some(Summary { idles: true, .. }), Inquiry::Fate(..)) => Answer::Fate(Fate::Idles),
             (Some(_), inquiry) => self.exchange.get_mut().call(node, &Call::Inquire(inquiry)),
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! The simulator keeps the queue. The kernel follows it during a turn, to know when each datagram leaves its socket's buffer.
 
+use seedbed_format::VirtualTime;
 use seedbed_machine::port::Uplink;
 use seedbed_machine::wire;
 use syscalls::Errno;
@@ -15,7 +16,9 @@ impl Kernel {
     /// Tells it of its uplink, as a turn begins or carries on.
     #[inline]
     pub fn set_uplink(&mut self, uplink: Option<Uplink>) {
-        self.uplink = uplink;
+        // Apart from the run, nobody else keeps the queue.
+        let own = self.uplink.filter(|_| self.has_left_run()).map_or(VirtualTime::ZERO, |it| it.free_at);
+        self.uplink = uplink.map(|it| Uplink { free_at: it.free_at.max(own), ..it });
     }
 
     /// Has a send with these flags wait or fail, if its socket's buffer is full.

@@ -140,7 +140,7 @@ impl Nodes for LocalNodes {
 
     fn inquire(&mut self, node: NodeId, inquiry: Inquiry<'_>, host: &mut dyn BootHost) -> Answer {
         match inquiry {
-            Inquiry::Fate(bound) => Answer::Fate(self.fate(node, bound, host)),
+            Inquiry::Fate(bound, conditions) => Answer::Fate(self.fate(node, bound, conditions, host)),
             Inquiry::LastLine { stream, line } => {
                 Answer::Events(self.events_of_last_line(node, stream, line, host))
             }

@@ -1,7 +1,7 @@
 //! Finding out whether a boot that has stopped was stuck.
 //!
-//! One that has been busy, or may have a deadlock, is run on apart from the run, with its timers and its disk but no other
-//! input. Nothing runs after an exit.
+//! One that has been busy, or may have a deadlock, is run on apart from the run, with its timers, its disk and its lasting
+//! impairments, but no other input. Nothing runs after an exit.
 
 use super::{LocalNode, LocalNodes};
 use crate::boot::{BootHost, HostedBoot, LastTurn};
@@ -9,6 +9,7 @@ use crate::busy::{Activity, Allowance, BUSY_MAX, BusyTime};
 use crate::dice::mix;
 use crate::effects::Effect;
 use crate::messages::Fate;
+use crate::port::Conditions;
 use crate::turn::Turn;
 use seedbed_format::{EventId, Failure, NodeId, VirtualTime};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -42,7 +43,13 @@ impl LocalNode {
 
 impl LocalNodes {
     /// See [`Inquiry::Fate`](crate::messages::Inquiry::Fate).
-    pub(super) fn fate(&mut self, node: NodeId, allowance: Allowance, host: &mut dyn BootHost) -> Fate {
+    pub(super) fn fate(
+        &mut self,
+        node: NodeId,
+        allowance: Allowance,
+        conditions: Conditions,
+        host: &mut dyn BootHost,
+    ) -> Fate {
         let machine = &self.nodes[node.index()];
         if machine.hosted.is_none() {
             return Fate::Idles;
@@ -55,6 +62,7 @@ impl LocalNodes {
             Fate::Idles if allowance == Allowance::Unbounded => Fate::Idles,
             failure @ Fate::Fails(_) => failure,
             _ => self.apart_from_run(node, host, |nodes, turn, host| {
+                let turn = Turn { conditions, ..turn };
                 let mut apart = Apart { nodes, host, turn, next: Some(turn.now), allowance };
                 apart.run().break_value().unwrap_or(Fate::Idles)
             }),
@@ -65,11 +73,9 @@ impl LocalNodes {
     fn fate_of_ended(&mut self, node: NodeId, allowance: Allowance) -> Fate {
         let activity = self.boot_of(node).activity(true);
         let excess = match allowance {
-            Allowance::Bounded(bound) => activity
-                .seconds
-                .into_iter()
-                .find(|time| time.exceeds(bound))
-                .map(|time| Fate::EndedBusy(time.total)),
+            Allowance::Bounded(bound) => {
+                activity.peak.exceeds(bound).then_some(Fate::EndedBusy(activity.peak.total))
+            }
             Allowance::WhileListening => {
                 activity.deaf.iter().any(|deaf| deaf.busy > BUSY_MAX).then_some(Fate::StaysDeaf)
             }

@@ -32,7 +32,7 @@ fn changes_state<E>(seen: Option<&Seen<'_, E>>) -> bool {
 /// and healing. It depends on the time only through [`View::has_reached`], and is tested at each time that it asks about.
 ///
 /// # Panics
-/// When `test` reads [`View::now`], since nothing would tell at which times to test it.
+/// When `test` reads [`View::now`] or any other clock, since nothing would tell at which times to test it.
 #[track_caller]
 pub fn state(name: &str, test: impl Fn(View<'_>) -> bool + 'static) -> Snapshot {
     Snapshot {
@@ -62,17 +62,8 @@ impl Snapshot {
     /// Whether it holds, and the first time at which that can change while nothing happens.
     fn evaluate(&self, view: View<'_>) -> (bool, Option<VirtualTime>) {
         let questions = &view.0.questions;
-        questions.has_read_clock.set(false);
         let asked_before = questions.next_time.take();
-        let passes = (self.test)(view);
-        if questions.has_read_clock.get() {
-            view.0.misreader.set(Some((self.location, "a `state` reads the clock")));
-            panic!(
-                "the state `{}` reads `view.now()`, so it could hold unseen between two events. Write \
-                 `view.has_reached(time)` for `view.now() >= time`",
-                self.name
-            );
-        }
+        let passes = view.ask_timeless(self.location, ("state", &self.name), || (self.test)(view));
         let next_time = questions.next_time.get();
         // An old watch asks for the earliest among all the states of its condition.
         questions.next_time.set(asked_before.into_iter().chain(next_time).min());

@@ -19,6 +19,9 @@ use std::time::Duration;
 /// It sees the values on entry and then every publication, even one replaced at the same instant.
 /// A crash withdraws a node's values. Of what a node published just before a wait or window began,
 /// only the effects of its latest turn count.
+///
+/// # Panics
+/// When `test` reads a clock, since nothing would tell at which times to test it.
 #[track_caller]
 pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) -> State<T> {
     State {
@@ -107,14 +110,19 @@ impl<T: Message> State<T> {
                 && let Some(value) = view.published_for(self.location, node, &self.name)
             {
                 let present = view.0.nodes[node.index()].published.get(&self.name);
-                self.update(node, value, present.map_or(view.position(), |value| value.position));
+                self.update(node, value, present.map_or(view.position(), |value| value.position), view);
             }
         }
     }
 
-    fn update(&mut self, node: NodeId, value: T, position: usize) {
+    fn is_met_by(&self, value: &T, view: View<'_>) -> bool {
+        let what = ("test of the value", self.name.as_str());
+        view.ask_timeless(self.location, what, || (self.test)(value)) == self.wanted
+    }
+
+    fn update(&mut self, node: NodeId, value: T, position: usize, view: View<'_>) {
         let standing = *self.standings.entry(node).or_insert(Standing::Unmet);
-        if (self.test)(&value) != self.wanted {
+        if !self.is_met_by(&value, view) {
             self.withdraw(node, Standing::Unmet);
         } else if standing == Standing::Unmet {
             let due = self.checked + self.lasting;
@@ -126,8 +134,7 @@ impl<T: Message> State<T> {
     }
 
     fn is_met_at(&self, node: NodeId, view: View<'_>) -> bool {
-        view.published_for(self.location, node, &self.name)
-            .is_some_and(|value| (self.test)(&value) == self.wanted)
+        view.published_for(self.location, node, &self.name).is_some_and(|value| self.is_met_by(&value, view))
     }
 
     /// The nodes at which it holds, starting with the one at which it has held longest.
@@ -180,6 +187,7 @@ impl<E, T: Message> Condition<E> for State<T> {
                         seen.node,
                         view.read(self.location, seen.node, name, value, seen.detail),
                         view.position(),
+                        view,
                     );
                 }
                 Happening::Crashed if !view.has_pending_turn(seen.node) => {

@@ -243,8 +243,13 @@ pub enum Answer {
 
 /// Any other end but a planned panic is an error.
 pub fn answer_of(run: Run) -> Answer {
+    answer_from(&mut runner(), run)
+}
+
+/// The same, from a runner that has been started.
+pub fn answer_from(runner: &mut seedbed_runner::Runner, run: Run) -> Answer {
     let attempt = Attempt { until: seedbed_format::Until::End, ..Attempt::new(run, Choices::Strategy) };
-    let why = match runner().attempt(&attempt, drop) {
+    let why = match runner.attempt(&attempt, drop) {
         Err(why) => why.to_string(),
         Ok(ending) => match (ending.conclusion.failure(), ending.extent) {
             (Some(it), _) if it.cause == "a node was busy without ever going idle" => {

@@ -68,7 +68,7 @@ async fn task(work: String) {
     }
 }
 
-/// Does its work in threads, or in a task of a runtime with so many workers. It returns at SIGTERM.
+/// Does its work in threads, or in a task of a runtime with so many workers. It returns at SIGTERM, or after 3 s if it works briefly.
 struct Worker;
 
 impl BlockingNode for Worker {
@@ -98,9 +98,10 @@ impl BlockingNode for Worker {
         builder.worker_threads(workers.max(1)).enable_all().build().unwrap().block_on(async {
             let mut told = signal(SignalKind::terminate()).unwrap();
             let returns_at_once = work == "returns at once";
-            tokio::spawn(task(work));
+            let limit = secs(if work.starts_with("briefly ") { 3 } else { 1_000_000 });
+            tokio::spawn(task(work.replace("briefly ", "")));
             if !returns_at_once {
-                told.recv().await;
+                _ = tokio::time::timeout(limit, told.recv()).await;
             }
         });
     }
@@ -114,6 +115,7 @@ fn stops_its_work(sim: &mut Sim<Blocking<Worker>>) -> Outcome {
     match stop.as_str() {
         "signal" => sim.signal(ada, Signal::Terminate),
         "kill" => sim.kill(ada),
+        "timer" => (sim.allow_exits(None), sim.run_for(secs(2))?).1,
         _ => return Ok(()),
     }
     sim.run_for(millis(100))
@@ -134,6 +136,13 @@ fn a_graceful_shutdown_hides_no_task_that_keeps_a_runtime_busy() {
     let ways = [("0", "signal"), ("2", "signal")];
     assert_eq!(misjudged(&["yields", "waits for the past"], &ways, true), [""; 0]);
     assert_eq!(misjudged(&["sleeps"], &ways, false), [""; 0]);
+}
+
+#[test]
+fn a_runtime_that_returns_by_its_own_timer_hides_no_task() {
+    let ways = [("0", "timer"), ("2", "timer")];
+    assert_eq!(misjudged(&["briefly yields", "briefly waits for the past"], &ways, true), [""; 0]);
+    assert_eq!(misjudged(&["briefly sleeps"], &ways, false), [""; 0]);
 }
 
 #[test]

@@ -7,6 +7,7 @@ mod halts;
 mod held_up_loops;
 mod hidden_loops;
 mod last_acts;
+mod loops_under_faults;
 mod processes;
 mod rest_of_turn;
 mod returns;

@@ -1,5 +1,6 @@
 //! The canaries' scenarios, and the tests of the seal that run them.
 
+mod clocks;
 mod cores;
 mod cores_and_memory;
 mod files;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log_text;
 use super::stderr::{self, MID_LINE};
-use crate::seal::current::{NODE, NOW};
+use crate::seal::current::{self, NODE};
 use crate::seal::outside::outside;
 use crate::seal::role::{ROLE, Role};
 use crate::seal::state::seal_state;
@@ -34,7 +34,7 @@ pub(super) fn printed() -> usize {
 /// that was asked for.
 pub(crate) fn print(bytes: &[u8]) {
     PRINTED.set(PRINTED.get() + bytes.len());
-    let (speaker, time) = (NODE.get(), NOW.get());
+    let (speaker, time) = (NODE.get(), current::time());
     outside(|| {
         if ROLE.get() == Role::Shard {
             WITHHELD.borrow_mut().push(Withheld { speaker, time, bytes: bytes.into() });

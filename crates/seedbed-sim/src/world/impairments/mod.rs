@@ -49,6 +49,7 @@ impl Lasts {
     }
 }
 
+#[derive(Clone)]
 struct Active {
     id: EventId,
     impairment: Impairment,
@@ -96,6 +97,19 @@ impl Impairments {
     #[inline]
     pub fn are_any(&self) -> bool {
         !self.machines.is_empty()
+    }
+
+    /// Only those of this node's that have no end of their own.
+    pub fn lasting(&self, node: NodeId) -> Self {
+        let active = self.machines.get(node.index()).into_iter().flat_map(|machine| &machine.active);
+        let is_lasting = |it: &&Active| !matches!(it.lasts, Lasts::Until(_) | Lasts::Declared(_));
+        let active = Vec::from_iter(active.filter(is_lasting).cloned());
+        let mut machines = Vec::new();
+        if !active.is_empty() {
+            machines.resize_with(node.index(), Machine::default);
+            machines.push(Machine { active });
+        }
+        Self { machines, ..Self::default() }
     }
 
     /// Whether a strategy's impairment would make a difference, given the scenario's own.

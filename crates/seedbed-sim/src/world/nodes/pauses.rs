@@ -81,6 +81,7 @@ impl NodeTable {
         if state.pause == Some(id) {
             state.keep_status(&timeline.log);
             state.pause = None;
+            state.halted += timeline.now() - state.paused_at;
             state.resumption = state.resumption.map(|(order, _)| (order, timeline.now()));
             if state.hears_resumptions {
                 state.waiting.retain(|(_, waiting)| !matches!(waiting, Waiting::Resumption(_)));

@@ -47,6 +47,8 @@ pub(crate) struct NodeState {
     pub asleep: Option<(VirtualTime, EventId)>,
     /// For how long its machine has been suspended since it last started.
     pub slept: Duration,
+    /// For how long this boot has been paused or asleep.
+    pub halted: Duration,
     /// While it is paused, the id of the event that will resume it.
     pub pause: Option<EventId>,
     /// When its latest pause began.
@@ -184,6 +186,7 @@ impl NodeTable {
             is_off: false,
             asleep: None,
             slept: Duration::ZERO,
+            halted: Duration::ZERO,
             has_roamed: false,
             reached: BTreeMap::new(),
             pause: None,
@@ -288,7 +291,7 @@ impl NodeTable {
         state.keep_status(&timeline.log);
         (state.up, state.down_by_script, state.is_declared_gone) = (true, false, false);
         state.down_by_strategy = false;
-        state.boots += 1;
+        (state.boots, state.halted) = (state.boots + 1, Duration::ZERO);
         if std::mem::take(&mut state.is_off) {
             state.slept = Duration::ZERO;
             state.power_on = Some(PowerOn { boot: state.boots, time: timeline.now() });

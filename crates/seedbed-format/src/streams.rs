@@ -59,6 +59,8 @@ pub enum StreamNews {
     Reset,
     /// Its interface has another address or MTU.
     Interface,
+    /// Its calendar has stepped, and it has waited until a time of that.
+    Calendar,
 }
 
 impl fmt::Display for StreamFault {
@@ -79,6 +81,7 @@ impl fmt::Display for StreamNews {
             Self::Timer => "was woken by a timeout of TCP",
             Self::Reset => "learnt that a connection was reset",
             Self::Interface => "could learn that its interface had changed",
+            Self::Calendar => "could learn that its calendar had stepped",
         })
     }
 }

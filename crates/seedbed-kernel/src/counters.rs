@@ -45,7 +45,7 @@ impl Kernel {
         }
     }
 
-    fn arm(&mut self, id: ObjectId, due: Option<VirtualTime>) -> Result<(), Errno> {
+    pub(crate) fn arm(&mut self, id: ObjectId, due: Option<VirtualTime>) -> Result<(), Errno> {
         self.timer(id)?.due = due;
         self.alarms.cancel(id);
         self.alarms.0.extend(due.map(|due| (due, id)));
@@ -71,7 +71,7 @@ fn timerfd_create(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     {
         return Err(Errno::EINVAL.into());
     }
-    let timer = Timer { clock, due: None, interval: Duration::ZERO, overdue: 0, counts_sleep: false };
+    let timer = Timer { clock, ..Timer::default() };
     Ok(kernel.descriptors.open(Object::Timer(timer), libc::O_RDWR | flags)?)
 }
 
@@ -79,12 +79,22 @@ fn timerfd_settime(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [descriptor, flags, new_at, old_at, ..] = call.arguments;
     let [interval, value] = call.memory.get::<[Timespec; 2]>(new_at)?.map(Timespec::duration);
     let (interval, value, id, now) = (interval?, value?, kernel.descriptors.id(descriptor)?, kernel.now);
+    let flags = flags as i32;
+    if flags & !(libc::TFD_TIMER_ABSTIME | libc::TFD_TIMER_CANCEL_ON_SET) != 0 {
+        return Err(Errno::EINVAL.into());
+    }
     let timer = kernel.timer(id)?;
     call.memory.put_if_asked(old_at, &timer.setting(now))?;
     timer.interval = interval;
     let clock = timer.clock;
-    let is_absolute = flags as i32 & libc::TFD_TIMER_ABSTIME != 0 && !value.is_zero();
+    let is_absolute = flags & libc::TFD_TIMER_ABSTIME != 0 && !value.is_zero();
+    timer.is_on_calendar = flags & libc::TFD_TIMER_ABSTIME != 0 && clock == libc::CLOCK_REALTIME;
+    timer.cancels_on_step = timer.is_on_calendar && flags & libc::TFD_TIMER_CANCEL_ON_SET != 0;
+    let was_cancelled = std::mem::take(&mut timer.is_cancelled) && timer.cancels_on_step && is_absolute;
     timer.counts_sleep = counts_sleep(clock, is_absolute);
+    if timer.is_on_calendar {
+        kernel.await_calendar(call.host);
+    }
     let before_origin =
         if is_absolute { kernel.clocks.origin(clock)?.reading.saturating_sub(value) } else { Duration::ZERO };
     let overdue = if interval.is_zero() { 0 } else { before_origin.as_nanos().div_ceil(interval.as_nanos()) };
@@ -95,7 +105,7 @@ fn timerfd_settime(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if overdue > 0 {
         kernel.notify(id, EPOLLIN);
     }
-    Ok(0)
+    if was_cancelled { Err(Errno::ECANCELED.into()) } else { Ok(0) }
 }
 
 fn timerfd_gettime(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
@@ -121,7 +131,12 @@ pub(crate) fn read(kernel: &mut Kernel, call: &mut Call<'_>, id: ObjectId, buffe
         let now = kernel.now;
         let (expiries, next) = kernel.timer(id)?.expiries(now);
         kernel.arm(id, next)?;
-        expiries + std::mem::take(&mut kernel.timer(id)?.overdue)
+        let timer = kernel.timer(id)?;
+        let expiries = expiries + std::mem::take(&mut timer.overdue);
+        if std::mem::take(&mut timer.is_cancelled) {
+            return Err(Errno::ECANCELED.into());
+        }
+        expiries
     };
     Ok(call.memory.scatter(buffers, &count.to_ne_bytes())? as u64)
 }

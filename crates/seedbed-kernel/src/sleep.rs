@@ -26,6 +26,7 @@ impl Kernel {
                 _ => {}
             }
         }
+        self.cancel_timers();
     }
 
     /// How far the boot clock is ahead of the monotonic one.

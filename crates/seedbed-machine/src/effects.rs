@@ -131,6 +131,8 @@ pub struct Effects {
     pub busy_time: Duration,
     /// Whether the boot, whose first turn this is, gets a turn at the end of each pause.
     pub hears_resumptions: bool,
+    /// Whether it gets one at each step of its calendar from now on.
+    pub hears_calendar_steps: bool,
     pub points: PointCounts,
     /// Those of its sockets, if they have changed.
     pub udp_ports: Option<Vec<u16>>,
@@ -163,6 +165,7 @@ impl Effects {
             is_halted: false,
             busy_time: Duration::ZERO,
             hears_resumptions: false,
+            hears_calendar_steps: false,
             points,
             udp_ports: None,
             unread_since,
@@ -215,7 +218,7 @@ impl Effects {
         self.list.clear();
         self.bytes.clear();
         self.reliances = Default::default();
-        (self.hears_resumptions, self.is_halted) = (false, false);
+        (self.hears_resumptions, self.hears_calendar_steps, self.is_halted) = (false, false, false);
         (self.refusal, self.points, self.failure) = (None, PointCounts::NONE, None);
         (self.unread_since, self.busy_time, self.udp_ports) = Default::default();
     }

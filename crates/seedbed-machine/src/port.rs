@@ -137,6 +137,10 @@ pub trait Port: Driver {
     #[doc(hidden)]
     fn report_unfinished_line(&mut self, stream: u8, step: crate::effects::LineStep<&[u8]>);
 
+    /// Asks for a turn at each later step of the node's calendar.
+    #[doc(hidden)]
+    fn hear_calendar_steps(&mut self);
+
     /// Asks, in a boot's first turn, for a turn at the end of each pause. If no input has waited, it is given
     /// [`Input::Streams`](crate::process::Input::Streams).
     #[doc(hidden)]
@@ -170,6 +174,8 @@ pub struct Conditions {
     pub has_roamed: bool,
     /// For how long its machine has been suspended since it last started.
     pub slept: Duration,
+    /// For how long the datagram that it is given has waited for it to resume.
+    pub waited: Duration,
     /// For how long this boot has been paused or asleep.
     pub halted: Duration,
     /// The MTU of its interface, unless it is the usual one.
@@ -194,8 +200,8 @@ pub enum Resumption {
     EventsFirst,
     /// The wait is interrupted, like any other. A runtime fires its timers before it looks again.
     TimersFirst,
-    /// The whole machine has slept, so no wait is cut short and no signal is sent.
-    Unnoticed,
+    /// The whole machine has slept, so no signal is sent, and no wait for one is cut short.
+    AfterSleep,
 }
 
 /// The start of a machine after a loss of power.

@@ -196,6 +196,10 @@ impl Port for TurnPort<'_> {
         self.effects.list.push(Effect::UnfinishedLine { stream, step });
     }
 
+    fn hear_calendar_steps(&mut self) {
+        self.effects.hears_calendar_steps = true;
+    }
+
     fn hear_resumptions(&mut self) {
         self.effects.hears_resumptions = true;
     }

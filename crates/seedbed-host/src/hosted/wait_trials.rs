@@ -125,6 +125,9 @@ fn trials() -> Vec<Trial> {
     use {parking_lot as new, parking_lot012 as old};
     add!("`parking_lot` 0.12's", old::Mutex::new(()), old::RwLock::new(()), old::Once::new(), parking);
     add!("`parking_lot` 0.13's", new::Mutex::new(()), new::RwLock::new(()), new::Once::new(), parking);
+    let once = Once::new();
+    let (call, wait) = (|code: &dyn Fn()| once.call_once(code), |_: &dyn Fn()| once.wait());
+    all.push(trial("the standard library's `Once::wait`", Way::AwaitedOnce, place_of(&once), &call, &wait));
     all
 }
 

@@ -7,7 +7,7 @@ use seedbed_machine::place::Ipv6Addresses;
 use super::netlink;
 use crate::descriptors::Object;
 use crate::kernel::Kernel;
-use crate::network::{Network, requests};
+use crate::network::{Ip, Network, requests};
 use crate::setup::Setup;
 use seedbed_machine::wire::USUAL_MTU;
 
@@ -19,6 +19,10 @@ impl Kernel {
             self.has_roamed = true;
             let mut network = Network::new(&self.setup);
             network.ethernet_mtu = self.network.ethernet_mtu;
+            if let Some(stack) = &self.stack {
+                let is_lost = |ip: Ip| self.network.is_local(ip) && !network.is_local(ip);
+                stack.borrow_mut().lose_addresses(|ip| is_lost(ip.into()));
+            }
             self.change_network(network);
         }
     }

@@ -210,7 +210,7 @@ impl Kernel {
 
     /// Queues a datagram, if the socket's buffer has room. Segments stay together for a socket with `UDP_GRO`.
     fn deliver(&mut self, id: ObjectId, datagram: Datagram) -> Result<(), Loss> {
-        let (arrival, arrived_at) = (self.calendar(), self.now);
+        let (arrival, arrived_at) = (self.calendar().saturating_sub(self.input_waited), self.now);
         let socket = self.inet_mut(id);
         let (before, keeps_segments) = (
             socket.unread.len(),

@@ -193,11 +193,17 @@ fn in_batch(
     Ok(call.memory.put(at + size_of::<Header>() as u64, &length)?)
 }
 
-/// A failure is reported only if no message went before it.
+/// A failure is reported only if no message went before it. A UDP socket waits for room for each.
 fn sendmmsg(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let (count, flags) = (BATCH_MAX.min(call.arguments[2] as u32).into(), call.integers()[3]);
-    for index in 0..count {
-        let flags = if index == 0 { flags } else { flags | MSG_DONTWAIT };
+    // The others keep their own place in a message.
+    let is_udp = matches!(kernel.socket(call.arguments[0])?.1, Family::Inet(Protocol::Udp));
+    let first = kernel.threads.progress().filter(|_| is_udp).unwrap_or(0);
+    for index in first..count {
+        let flags = if index == 0 || is_udp { flags } else { flags | MSG_DONTWAIT };
+        if is_udp {
+            *kernel.threads.progress() = Some(index);
+        }
         match in_batch(call, index, |call, at| send_message(kernel, call, at, flags)) {
             Err(Stop::Failed(_)) if index > 0 => return Ok(index),
             other => other?,

@@ -57,9 +57,13 @@ pub(super) fn set(kernel: &mut Kernel, id: ObjectId, given: &Given<'_>) -> Outco
                 _ => Device::with_index(index),
             };
             if name == IP_ADD_MEMBERSHIP {
-                multicast.join(group, device)
+                multicast.join(group, device, address)
             } else {
-                multicast.leave(group, device)
+                // The address by which it joined may have gone.
+                multicast.leave(
+                    group,
+                    device.or_else(|| multicast.device_joined_by(group, address).filter(|_| index == 0)),
+                )
             }
         }
         (SOL_IPV6, IPV6_ADD_MEMBERSHIP | IPV6_DROP_MEMBERSHIP) => {
@@ -73,7 +77,7 @@ pub(super) fn set(kernel: &mut Kernel, id: ObjectId, given: &Given<'_>) -> Outco
                 IPV6_ADD_MEMBERSHIP if index == 0 && multicast.device_for(group).is_some() => {
                     Err(Errno::EADDRINUSE)
                 }
-                IPV6_ADD_MEMBERSHIP => multicast.join(group, device),
+                IPV6_ADD_MEMBERSHIP => multicast.join(group, device, Ip::ANY_V6),
                 _ => multicast.leave(group, if index == 0 { multicast.device_for(group) } else { device }),
             }
         }
@@ -109,7 +113,7 @@ impl Request {
 
 impl Multicast {
     pub fn has_joined(&self, group: Ip, device: Device) -> bool {
-        self.memberships.contains(&(group, device))
+        self.memberships.iter().any(|joined| (joined.0, joined.1) == (group, device))
     }
 
     /// A socket that is `tied` to an interface can choose no other.
@@ -140,18 +144,22 @@ impl Multicast {
         self.memberships.iter().rfind(|joined| joined.0 == group).map(|joined| joined.1)
     }
 
-    fn join(&mut self, group: Ip, device: Option<Device>) -> Result<(), Errno> {
+    fn device_joined_by(&self, group: Ip, address: Ip) -> Option<Device> {
+        self.memberships.iter().find(|joined| (joined.0, joined.2) == (group, address)).map(|joined| joined.1)
+    }
+
+    fn join(&mut self, group: Ip, device: Option<Device>, address: Ip) -> Result<(), Errno> {
         if !group.is_multicast() {
             return Err(Errno::EINVAL);
         }
-        let membership = (group, device.ok_or(Errno::ENODEV)?);
-        if self.memberships.contains(&membership) {
+        let device = device.ok_or(Errno::ENODEV)?;
+        if self.has_joined(group, device) {
             return Err(Errno::EADDRINUSE);
         }
         if group.is_v4() && self.memberships.iter().filter(|it| it.0.is_v4()).count() == MEMBERSHIPS_MAX_V4 {
             return Err(Errno::ENOBUFS);
         }
-        self.memberships.push(membership);
+        self.memberships.push((group, device, address));
         Ok(())
     }
 

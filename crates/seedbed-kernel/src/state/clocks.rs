@@ -47,6 +47,8 @@ pub(crate) struct Clocks {
     pub(crate) lead: Duration,
     /// How many nanoseconds it is ahead of that at present.
     pub(crate) skew: i64,
+    /// Whether any call has waited until a time of it.
+    pub(crate) is_awaited: bool,
 }
 
 impl Clocks {
@@ -59,7 +61,7 @@ impl Clocks {
             Some(start) => (start.time, STARTUP, SplitMix64::scramble(key ^ u64::from(start.boot))),
         };
         let reading = Duration::from_secs(seconds.start + (key >> 32) % (seconds.end - seconds.start)) + lead;
-        Self { uptime: Origin { time, reading }, slept: Duration::ZERO, lead, skew: 0 }
+        Self { uptime: Origin { time, reading }, slept: Duration::ZERO, lead, skew: 0, is_awaited: false }
     }
 
     pub(crate) fn calendar(&self) -> Duration {

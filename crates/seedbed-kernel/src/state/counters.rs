@@ -25,21 +25,27 @@ impl Counter {
 }
 
 /// A timerfd.
+#[derive(Default)]
 pub(crate) struct Timer {
     pub(crate) clock: libc::clockid_t,
     /// When it expires next, if it is armed.
     pub(crate) due: Option<VirtualTime>,
     /// The time between expiries, or zero if there is to be only one.
     pub(crate) interval: Duration,
-    /// How many expiries that have not been read lie before the start of the run, where no time can be named.
+    /// How many expiries have not been read, and are not counted from that time.
     pub(crate) overdue: u64,
     /// Whether it goes on while the machine sleeps.
     pub(crate) counts_sleep: bool,
+    /// Whether it is set for a time of the calendar.
+    pub(crate) is_on_calendar: bool,
+    /// Whether it also has `TFD_TIMER_CANCEL_ON_SET`, and whether the calendar has jumped since it last told of that.
+    pub(crate) cancels_on_step: bool,
+    pub(crate) is_cancelled: bool,
 }
 
 impl Timer {
     pub fn has_expired(&self, now: VirtualTime) -> bool {
-        self.overdue > 0 || self.due.is_some_and(|due| due <= now)
+        self.is_cancelled || self.overdue > 0 || self.due.is_some_and(|due| due <= now)
     }
 
     /// How often it has expired by `now`, and when it will next.
@@ -77,11 +83,9 @@ impl Alarms {
 #[test]
 fn an_interval_beyond_the_clocks_end_never_comes_round() {
     let timer = Timer {
-        clock: 0,
         due: Some(VirtualTime(1)),
         interval: Duration::from_secs(18_446_744_074),
-        overdue: 0,
-        counts_sleep: false,
+        ..Timer::default()
     };
     assert_eq!(timer.expiries(VirtualTime(5_000_000_000)), (1, Some(VirtualTime::NEVER)));
 }

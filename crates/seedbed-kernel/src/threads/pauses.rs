@@ -1,4 +1,4 @@
-//! The calls that fail with `EINTR` once a process has been stopped and continued, although no handler runs.
+//! The calls that fail with `EINTR` once a process has been stopped and continued, or its machine has slept, although no handler runs.
 
 use seedbed_format::VirtualTime;
 use seedbed_machine::port::Resumption;
@@ -10,13 +10,13 @@ use crate::Kernel;
 use crate::calls::{self, Call, Outcome};
 
 impl Thread {
-    /// Whether it is in one of the calls that `signal(7)` lists. Linux restarts all others.
-    fn is_interrupted_by_pause(&self) -> bool {
+    /// Whether it is in one of the calls that `signal(7)` lists. Linux restarts all others, and after a sleep a wait for a signal too.
+    fn is_interrupted_by_pause(&self, is_by_signal: bool) -> bool {
         let has_socket_timeout =
             self.call_deadline.is_some() && self.blocked_in.is_some_and(calls::takes_one_descriptor);
         match self.wait {
             Some(Wait::Descriptors) => self.is_in_epoll() || has_socket_timeout,
-            wait => wait == Some(Wait::Signal),
+            wait => is_by_signal && wait == Some(Wait::Signal),
         }
     }
 }
@@ -24,15 +24,15 @@ impl Thread {
 impl Kernel {
     /// Notes that the node has been paused until `time`. Call it before the next turn [begins](Self::begin).
     pub fn resume(&mut self, resumption: Resumption, time: VirtualTime) {
-        if resumption == Resumption::Unnoticed {
-            return;
-        }
-        for (_, thread) in self.threads.all.iter_mut().filter(|(_, thread)| thread.is_interrupted_by_pause())
-        {
+        let is_by_signal = resumption != Resumption::AfterSleep;
+        let threads = self.threads.all.iter_mut().map(|(_, thread)| thread);
+        for thread in threads.filter(|thread| thread.is_interrupted_by_pause(is_by_signal)) {
             thread.resumption = Some(resumption);
             thread.wakes_at = Some(time);
         }
-        self.raise(libc::SIGCONT, None);
+        if is_by_signal {
+            self.raise(libc::SIGCONT, None);
+        }
     }
 
     /// The outcome of a call that is being repeated, if a pause has cut it short.

@@ -21,6 +21,14 @@ fn notices(machine: &mut Machine, socket: usize) -> Vec<(u16, Vec<u8>)> {
     all
 }
 
+/// A routing socket in this group.
+fn watch(machine: &mut Machine, group: i32) -> usize {
+    let watcher = call!(machine, socket, AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK, NETLINK_ROUTE).unwrap();
+    let name = [AF_NETLINK, 0, 1 << (group - 1)];
+    call!(machine, bind, watcher, &raw const name, size_of_val(&name)).unwrap();
+    watcher
+}
+
 fn observe(machine: &mut Machine, roam: impl FnOnce(&mut Machine)) -> Vec<String> {
     let ([old, peer, _], mut seen) = (HOSTS, Vec::new());
     let families: [(&str, [IpAddr; 3], i32); 2] = [
@@ -30,12 +38,21 @@ fn observe(machine: &mut Machine, roam: impl FnOnce(&mut Machine)) -> Vec<String
     let sockets = families.map(|(any, [old, _, peer], group)| {
         let sockets = [any, any, &SocketAddr::new(old, 0).to_string()].map(|name| machine.bound(name));
         machine.with_name(Sysno::connect, sockets[1], (peer, 9000).into()).unwrap();
-        let watcher = call!(machine, socket, AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK, NETLINK_ROUTE).unwrap();
-        let name = [AF_NETLINK, 0, 1 << (group - 1)];
-        call!(machine, bind, watcher, &raw const name, size_of_val(&name)).unwrap();
-        (sockets, watcher)
+        (sockets, watch(machine, group))
     });
+    let (member, group) = (machine.bound("0.0.0.0:0"), [224, 0, 0, 251]);
+    machine.set_option(member, (SOL_IP, IP_ADD_MEMBERSHIP), [group, old.ip.octets()]).unwrap();
+    let of_routes = watch(machine, RTNLGRP_IPV4_ROUTE as i32);
     roam(machine);
+    let renewal = [(IP_DROP_MEMBERSHIP, peer), (IP_DROP_MEMBERSHIP, old), (IP_ADD_MEMBERSHIP, ROAMED)];
+    for (name, host) in renewal {
+        seen.push(format!("{:?}", machine.set_option(member, (SOL_IP, name), [group, host.ip.octets()])));
+    }
+    // The second byte after the header is the length of the route's prefix.
+    let routes = std::iter::from_fn(|| machine.read(of_routes, 1000).ok());
+    let of_default =
+        routes.filter(|bytes| bytes[17] == 0).map(|bytes| u16::from_ne_bytes([bytes[4], bytes[5]]));
+    seen.push(format!("{:?}", Vec::from_iter(of_default)));
     for ((any, [old, new, peer], _), (sockets, watcher)) in families.into_iter().zip(sockets) {
         let peer = SocketAddr::new(peer, 9000);
         for socket in sockets.into_iter().chain([machine.bound(any)]) {

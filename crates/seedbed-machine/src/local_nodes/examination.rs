@@ -155,7 +155,7 @@ impl LocalNodes {
         let machine = &self.nodes[node.index()];
         let (turn, disk) = (**machine.model_turn.as_ref().expect("it has booted"), machine.disk.clone());
         let stack = machine.stack.as_ref().map(|stack| (stack.clone(), stack.borrow().clone()));
-        let turn = Turn { now: machine.latest_turn, ..turn };
+        let turn = Turn { now: machine.latest_turn, skew: machine.latest_skew, ..turn };
         self.nodes[node.index()].stalls = None;
         let result = code(self, turn, host);
         self.nodes[node.index()].disk = disk;

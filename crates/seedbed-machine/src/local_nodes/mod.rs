@@ -31,6 +31,7 @@ struct LocalNode {
     /// Its boot, with its own timer as the input.
     model_turn: Option<Box<Turn<'static>>>,
     latest_turn: VirtualTime,
+    latest_skew: i64,
     calendar_lead: Duration,
     /// For how long its machine had slept when this boot began. A plain node takes its time from the calendar then.
     slept_before: Duration,
@@ -104,6 +105,7 @@ impl LocalNodes {
             has_ended,
             model_turn,
             latest_turn,
+            latest_skew,
             calendar_lead,
             slept_before,
             halted,
@@ -111,7 +113,7 @@ impl LocalNodes {
         } = &mut self.nodes[node.index()];
         let program = program.as_ref().expect("a node that is left out never boots");
         let effects = &mut self.effects;
-        *latest_turn = now;
+        (*latest_turn, *latest_skew) = (now, skew);
         if let Input::Boot = input {
             *slept_before = conditions.slept;
         }

@@ -63,6 +63,8 @@ pub enum Failure {
     /// It was reset after its peer had finished writing.
     BrokenPipe,
     TimedOut,
+    /// It has timed out, and found no route when it repeated a segment.
+    Unreachable,
 }
 
 /// What a socket can see of its connection.
@@ -111,6 +113,10 @@ pub(super) struct Connection {
     pub listener: Option<Owner>,
     /// Whether that was closed during the handshake. Linux forgets such a connection when it next looks at it.
     pub is_stranded: bool,
+    /// If its machine has lost the address of one of its ends, the first number that had not been sent by then.
+    pub sent_at_roam: Option<u64>,
+    /// Whether it has found no route since, which Linux reports in place of a timeout.
+    pub is_unroutable: bool,
     /// Whether its socket has been closed by a call that the world has yet to come to.
     pub is_closing: bool,
     pub failure: Option<Failure>,
@@ -170,6 +176,8 @@ impl Connection {
             owner: None,
             listener: None,
             is_stranded: false,
+            sent_at_roam: None,
+            is_unroutable: false,
             is_closing: false,
             failure: None,
             acknowledged: first,

@@ -74,6 +74,15 @@ impl Stack {
         self.settle();
     }
 
+    /// Notes that the machine no longer has the addresses that pass a test.
+    pub fn lose_addresses(&mut self, is_lost: impl Fn(std::net::IpAddr) -> bool) {
+        for id in self.connections.ids_where(|it| {
+            is_lost(it.ends.local.ip()) || it.ends.is_internal && is_lost(it.ends.remote.ip())
+        }) {
+            self.change(id, |connection, _| _ = connection.sent_at_roam.get_or_insert(connection.sent));
+        }
+    }
+
     /// Takes the time for which the machine has slept out of every wait.
     pub(crate) fn wake_after(&mut self, slept: std::time::Duration) {
         for id in self.connections.ids_where(|_| true) {

@@ -134,7 +134,12 @@ impl Stack {
     pub(super) fn settle(&mut self) {
         while let Some(segment) = take_first(&mut self.out.segments) {
             if segment.ends.is_internal {
-                self.dispatch(segment.ends.reversed(), &segment);
+                let sender = self.connections.between(segment.ends, segment.hints[0]);
+                let is_lost = |id| self.connections[id].sent_at_roam.is_some();
+                let receiver = || self.connections.between(segment.ends.reversed(), segment.hints[1]);
+                if !sender.or_else(receiver).is_some_and(is_lost) {
+                    self.dispatch(segment.ends.reversed(), &segment);
+                }
                 self.landed(segment, self.out.now, None);
             } else {
                 self.outbox.push_back(segment);

@@ -212,9 +212,17 @@ impl Connection {
                 if self.retries.is_none() {
                     self.signal(SegmentKind::Rst, out);
                 }
-                self.end(Some(Failure::TimedOut), out);
+                self.end(
+                    Some(if self.is_unroutable { Failure::Unreachable } else { Failure::TimedOut }),
+                    out,
+                );
             }
-            Duty::Resend => self.resend(out),
+            Duty::Resend => {
+                // What was written later has never left, and Linux does not count that as sending it again.
+                self.is_unroutable |= self.ends.local.ip().to_canonical().is_ipv4()
+                    && self.sent_at_roam.is_some_and(|sent| self.acknowledged < sent);
+                self.resend(out)
+            }
             Duty::Probe => {
                 (self.unanswered_probes, self.latest_probe) = (self.unanswered_probes + 1, out.now);
                 self.signal(SegmentKind::Probe, out);

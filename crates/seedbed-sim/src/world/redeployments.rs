@@ -81,7 +81,7 @@ impl World {
         if !self.nodes[node.index()].present || !self.take_new_address(node, is_relied_on) {
             return false;
         }
-        self.impairments.forget_mappings(node);
+        self.impairments.abandon_mappings(node);
         let waiting = self.nodes.waiting_datagrams(node).map(|slot| self.network.flight(slot).id).collect();
         self.nodes.note_roam(node, former, waiting);
         let change = MachineChange::Roamed(self.routes.address(node));

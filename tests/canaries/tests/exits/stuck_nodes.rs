@@ -393,3 +393,34 @@ fn a_node_may_exit_while_a_stalled_thread_hands_a_lock_on(sim: &mut Sim<Blocking
     sim.command_within(ada, (), millis(0)..millis(200));
     sim.run_for(millis(200))
 }
+
+/// A thread has a mutex, and awaits a value. Another may have begun to make that, and then wants the mutex.
+struct Awaiter;
+
+impl BlockingNode for Awaiter {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    fn main(is_begun: bool, _: Link<Blocking<Self>>) {
+        static TABLE: std::sync::Mutex<u8> = std::sync::Mutex::new(1);
+        static KEY: std::sync::OnceLock<u8> = std::sync::OnceLock::new();
+        let _table = TABLE.lock().unwrap();
+        let read = || *TABLE.lock().unwrap();
+        std::thread::spawn(move || if is_begun { *KEY.get_or_init(read) } else { read() });
+        std::thread::sleep(millis(1));
+        KEY.wait();
+    }
+}
+
+#[seedbed::test(seeds = 2, fails = "no-deadlock")]
+fn awaiting_a_value_that_is_being_made_is_waiting_for_a_lock(sim: &mut Sim<Blocking<Awaiter>>) -> Outcome {
+    sim.start("ada", true);
+    sim.run_for(secs(1))
+}
+
+#[seedbed::test(seeds = 2)]
+fn awaiting_one_that_nobody_has_begun_is_idling(sim: &mut Sim<Blocking<Awaiter>>) -> Outcome {
+    sim.start("ada", false);
+    sim.run_for(secs(1))
+}

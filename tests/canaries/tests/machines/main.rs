@@ -1,5 +1,6 @@
 //! Boots, disks, pauses and tokio's runtimes.
 
+mod calendar;
 mod configs;
 mod crashes;
 mod full_disks;

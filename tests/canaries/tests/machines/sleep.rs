@@ -1,7 +1,7 @@
 //! Which clocks and waits go on while a machine is suspended, as `clock_gettime(2)` and `timerfd_create(2)` say.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
 use std::thread;
 use std::time::Duration;
@@ -10,10 +10,10 @@ use libc::{CLOCK_BOOTTIME, CLOCK_MONOTONIC, CLOCK_REALTIME};
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Link};
 
-const WAIT: Duration = secs(10);
+pub const WAIT: Duration = secs(10);
 const SLEEP: Duration = secs(100);
 
-fn read(clock: libc::clockid_t) -> Duration {
+pub fn read(clock: libc::clockid_t) -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the pointer is valid.
     assert_eq!(unsafe { libc::clock_gettime(clock, &raw mut time) }, 0);
@@ -21,7 +21,7 @@ fn read(clock: libc::clockid_t) -> Duration {
 }
 
 /// Waits on a timerfd, or else in `clock_nanosleep`.
-fn wait_on(clock: libc::clockid_t, is_absolute: bool, has_timer: bool) {
+pub fn wait_on(clock: libc::clockid_t, is_absolute: bool, has_timer: bool) {
     let time = if is_absolute { read(clock) + WAIT } else { WAIT };
     let (setting, flags) = ([0, 0, time.as_secs(), time.subsec_nanos().into()], is_absolute.into());
     // SAFETY: the pointers are valid, and the setting has the layout of an `itimerspec`, whose second half is a `timespec`.
@@ -50,11 +50,8 @@ fn waits() -> Vec<(Box<dyn Fn() + Send>, bool)> {
     }
     let on_monotonic: [fn(); 3] = [
         || thread::park_timeout(WAIT),
-        || {
-            let socket = UdpSocket::bind("0.0.0.0:0").unwrap();
-            socket.set_read_timeout(Some(WAIT)).unwrap();
-            assert_eq!(socket.recv(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
-        },
+        // SAFETY: it is given no descriptor.
+        || assert_eq!(unsafe { libc::poll(std::ptr::null_mut(), 0, WAIT.as_millis() as _) }, 0),
         || {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
             runtime.block_on(async { tokio::time::sleep(WAIT).await });

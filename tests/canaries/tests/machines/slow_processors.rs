@@ -260,3 +260,37 @@ fn a_plain_nodes_timers_and_commands_wait_for_one_datagram_only(sim: &mut Sim<Pl
     sim.command(bob, ());
     sim.wait(served).named("the command is served").within(millis(101)).map(drop)
 }
+
+/// With a peer it sends that 200 datagrams. Otherwise it reports each that it reads before it has had SIGTERM.
+struct Obedient;
+
+impl BlockingNode for Obedient {
+    type Config = Option<SocketAddr>;
+    type Command = ();
+    type Event = ();
+
+    fn main(peer: Option<SocketAddr>, link: Link<Blocking<Self>>) {
+        static MUST_STOP: AtomicBool = AtomicBool::new(false);
+        extern "C" fn stop(_: i32) {
+            MUST_STOP.store(true, Ordering::SeqCst);
+        }
+        // SAFETY: the handler only stores.
+        unsafe { libc::signal(libc::SIGTERM, stop as *const () as _) };
+        let socket = UdpSocket::bind("0.0.0.0:9000").unwrap();
+        peer.into_iter().for_each(|peer| (0..200).for_each(|_| _ = socket.send_to(&[0], peer).unwrap()));
+        while socket.recv(&mut [0]).is_ok() && !MUST_STOP.load(Ordering::SeqCst) {
+            link.emit(&());
+        }
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_handler_runs_before_the_code_that_follows_some_work(sim: &mut Sim<Blocking<Obedient>>) -> Outcome {
+    let bob = sim.start("bob", None);
+    sim.impair(bob, Impairment::SlowProcessor(Slowness::per_input(millis(100))));
+    sim.start("ada", Some(sim.view().address(bob)));
+    sim.run_for(secs(1))?;
+    sim.signal(bob, seedbed::Signal::Terminate);
+    sim.never("it serves on", event!(())).during(secs(1))
+}

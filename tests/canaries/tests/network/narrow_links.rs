@@ -181,3 +181,34 @@ fn a_drawn_queue_drains_within_the_longest_fault_under_tcp(sim: &mut Sim<Blockin
     sim.calm();
     sim.wait(whole).within(secs(20)).map(drop)
 }
+
+/// At a command it sends 200 datagrams in one blocking call, and reports the result.
+struct Batcher;
+
+impl seedbed::BlockingNode for Batcher {
+    type Config = ();
+    type Command = SocketAddr;
+    type Event = i32;
+
+    fn main((): (), link: seedbed::Link<Blocking<Self>>) {
+        let (socket, mut payload) = (UdpSocket::bind("0.0.0.0:9000").unwrap(), [0u8; 1200]);
+        socket.connect(link.blocking_command()).unwrap();
+        let mut part = libc::iovec { iov_base: payload.as_mut_ptr().cast(), iov_len: payload.len() };
+        // SAFETY: zeros are a header, and each names a buffer that outlives the call.
+        link.emit(&unsafe {
+            let mut header: libc::mmsghdr = std::mem::zeroed();
+            (header.msg_hdr.msg_iov, header.msg_hdr.msg_iovlen) = (&raw mut part, 1);
+            libc::sendmmsg(std::os::fd::AsRawFd::as_raw_fd(&socket), [header; 200].as_mut_ptr(), 200, 0)
+        });
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_blocking_batch_waits_for_room(sim: &mut Sim<Blocking<Batcher>>) -> Outcome {
+    let [ada, bob] = ["ada", "bob"].map(|name| sim.start(name, ()));
+    sim.impair(ada, Impairment::Uplink(Bottleneck { rate: 1_000_000, queue: 1_500_000 }));
+    sim.command(ada, sim.view().address(bob));
+    sim.wait(event!(200)).within(secs(3))?;
+    sim.check("it has waited", sim.now().elapsed() > millis(50))
+}

@@ -5,7 +5,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::thread;
 
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Link};
+use seedbed::{Blocking, BlockingNode, Impairment, Link, Nat, NatKind};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,7 +123,7 @@ impl BlockingNode for Listener {
         }
         loop {
             for (socket, to) in sockets.iter().zip(link.blocking_command()) {
-                socket.send_to(&[0], to).unwrap();
+                _ = socket.send_to(&[0], to);
             }
         }
     }
@@ -154,4 +154,83 @@ fn what_has_reached_a_paused_node_stays_in_its_sockets(sim: &mut Sim<Blocking<Li
     sim.wait(event!(9000).and(event!(9001))).within(millis(1))?;
     sim.command(ada, first);
     sim.never("the former address works", event!(_)).during(secs(1))
+}
+
+#[seedbed::test(seeds = 4)]
+fn peers_see_a_roam_behind_a_nat_that_keeps_ports(sim: &mut Sim<Blocking<Listener>>) -> Outcome {
+    let is_at_home = sim.seed().is_multiple_of(2);
+    sim.set_place(Place::Internet);
+    let ada = sim.start("ada", ());
+    sim.set_place(if is_at_home { Place::Home(0) } else { Place::Internet });
+    let bob = sim.start("bob", ());
+    if !is_at_home {
+        sim.impair(bob, Impairment::Nat(Nat { kind: NatKind::PortPreserving, timeout: secs(120) }));
+    }
+    // Only the socket on the wildcard address sends to a peer.
+    let targets = [([127, 0, 0, 1], 9).into(), sim.view().address(ada)];
+    sim.command(bob, targets);
+    sim.run_for(secs(1))?;
+    let former: SocketAddr = sim.view().published(ada, "peer").unwrap();
+    sim.roam(bob);
+    sim.command(bob, targets);
+    sim.wait(published("peer", move |it: &SocketAddr| *it != former).on(ada)).within(secs(1))?;
+    let present = sim.view().published(ada, "peer").unwrap();
+    sim.command(ada, [former; 2]);
+    sim.never("the former mapping works", event!(9001)).during(secs(1))?;
+    sim.command(ada, [present; 2]);
+    sim.wait(event!(9001)).within(secs(1)).map(drop)
+}
+
+/// Reports a zero for each byte that reaches its listener. It dials its peer, writes at each command, and reports the error that ends that.
+struct Writer;
+
+impl BlockingNode for Writer {
+    type Config = Option<SocketAddr>;
+    type Command = ();
+    type Event = i32;
+
+    fn main(peer: Option<SocketAddr>, link: Link<Blocking<Self>>) {
+        let listener = TcpListener::bind("[::]:9000").unwrap();
+        thread::spawn(move || {
+            let (stream, _) = listener.accept().unwrap();
+            while (&stream).read(&mut [0]).is_ok_and(|count| count > 0) {
+                link.emit(&0);
+            }
+        });
+        if let Some(peer) = peer {
+            let stream = &*Box::leak(Box::new(TcpStream::connect(peer).unwrap()));
+            socket2::SockRef::from(stream).set_tcp_user_timeout(Some(secs(5))).unwrap();
+            thread::spawn(move || link.emit(&(&*stream).read(&mut [0]).unwrap_err().raw_os_error().unwrap()));
+            link.blocking_command();
+            (&*stream).write_all(&[0]).unwrap();
+        }
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 6)]
+fn a_connection_from_the_former_address_ends_as_on_linux(sim: &mut Sim<Blocking<Writer>>) -> Outcome {
+    let ada = sim.start("ada", None);
+    let (view, bob) = (sim.view(), sim.next_node());
+    // The peer, whether a segment is lost before the roam, and the first report.
+    let (peer, is_under_way, expected) = [
+        (view.address(ada), false, libc::ETIMEDOUT),
+        (view.address(ada), true, libc::ENETUNREACH),
+        (view.address_v6(ada), false, 0),
+        (view.address(bob), false, libc::ETIMEDOUT),
+        (view.address_v6(bob), false, libc::ETIMEDOUT),
+        (([127, 0, 0, 1], 9000).into(), false, 0),
+    ][sim.seed() as usize % 6];
+    sim.start("bob", Some(peer));
+    sim.run_for(secs(1))?;
+    if is_under_way {
+        sim.partition(&[ada], &[bob]);
+        sim.command(bob, ());
+        sim.run_for(millis(500))?;
+    }
+    sim.roam(bob);
+    if !is_under_way {
+        sim.command(bob, ());
+    }
+    sim.wait(event!(report if *report == expected)).within(secs(6)).map(drop)
 }

@@ -21,7 +21,7 @@ use seedbed_format::streams::StreamNews;
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use seedbed_machine::address;
 use seedbed_node::Misconduct;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -91,6 +91,8 @@ pub(crate) struct Impairments {
     mappings: BTreeMap<(IpAddr, bool), nat::Mappings>,
     /// The same for IPv6, which a NAT filters and does not translate.
     pinholes: BTreeMap<(NodeId, bool), nat::Mappings>,
+    /// The nodes that have waited until a time of their calendar.
+    pub hear_steps: BTreeSet<NodeId>,
 }
 
 impl Impairments {
@@ -161,7 +163,7 @@ impl Impairments {
             !is_scripted,
             RecordKind::Machine(MachineChange::Impaired(impairment)),
         );
-        tell_node(node, impairment, follow(id, Branch::News, 0), timeline);
+        tell_node(node, impairment, &self.hear_steps, follow(id, Branch::News, 0), timeline);
         if let Lasts::Until(end) | Lasts::Declared(end) = lasts {
             timeline.schedule(end, id, Task::Restore(node));
         }
@@ -178,7 +180,7 @@ impl Impairments {
                 false,
                 RecordKind::Machine(MachineChange::Restored(ended.impairment)),
             );
-            tell_node(node, ended.impairment, follow(id, Branch::News, 1), timeline);
+            tell_node(node, ended.impairment, &self.hear_steps, follow(id, Branch::News, 1), timeline);
         }
     }
 
@@ -225,6 +227,13 @@ impl Impairments {
 
     pub fn forget_mappings(&mut self, node: NodeId) {
         self.mappings.values_mut().for_each(|mappings| mappings.forget(node));
+        self.pinholes.retain(|&(owner, _), _| owner != node);
+    }
+
+    /// Notes that the node has another private address. A NAT keeps the mappings of the former until they expire, so it cannot
+    /// give the node those ports again.
+    pub fn abandon_mappings(&mut self, node: NodeId) {
+        self.mappings.values_mut().for_each(|mappings| mappings.abandon(node));
         self.pinholes.retain(|&(owner, _), _| owner != node);
     }
 
@@ -392,9 +401,18 @@ impl Impairments {
     }
 }
 
-/// Gives the node a turn, if its routing sockets would tell of a change to this impairment.
-fn tell_node(node: NodeId, impairment: Impairment, id: EventId, timeline: &mut Timeline) {
-    if let Impairment::InterfaceMtu(_) = impairment {
-        timeline.schedule(timeline.now(), id, Task::Stream(node, StreamTask::News(StreamNews::Interface)));
-    }
+/// Gives the node a turn, if its routing sockets would tell of a change to this impairment, or a wait could end by it.
+fn tell_node(
+    node: NodeId,
+    impairment: Impairment,
+    hear_steps: &BTreeSet<NodeId>,
+    id: EventId,
+    timeline: &mut Timeline,
+) {
+    let news = match impairment {
+        Impairment::InterfaceMtu(_) => StreamNews::Interface,
+        Impairment::Skew(_) if hear_steps.contains(&node) => StreamNews::Calendar,
+        _ => return,
+    };
+    timeline.schedule(timeline.now(), id, Task::Stream(node, StreamTask::News(news)));
 }

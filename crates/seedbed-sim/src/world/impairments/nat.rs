@@ -14,6 +14,8 @@ pub(super) type Local = (NodeId, u16);
 
 struct Mapping {
     local: Local,
+    /// Whether it leads to an address that the node no longer has.
+    is_abandoned: bool,
     /// The destinations that the node has sent to through it, each with the time at which that is forgotten.
     peers: BTreeMap<SocketAddr, VirtualTime>,
 }
@@ -43,7 +45,11 @@ impl Mappings {
         let kept = Some(local.1)
             .filter(|port| nat.kind == NatKind::PortPreserving && !self.by_public_port.contains_key(port));
         let port = existing.or(kept).unwrap_or_else(|| self.free_port());
-        let mapping = self.by_public_port.entry(port).or_insert(Mapping { local, peers: BTreeMap::new() });
+        let mapping = self.by_public_port.entry(port).or_insert(Mapping {
+            local,
+            is_abandoned: false,
+            peers: BTreeMap::new(),
+        });
         if let Some(former) = mapping.peers.insert(destination, now + nat.timeout) {
             self.by_expiry.remove(&(former, port, destination));
         }
@@ -79,7 +85,7 @@ impl Mappings {
 
     /// Where a datagram from `source` to `public_port` leads, if the NAT lets it in.
     pub fn receive(&self, nat: Nat, source: SocketAddr, public_port: u16, now: VirtualTime) -> Option<Local> {
-        let mapping = self.by_public_port.get(&public_port)?;
+        let mapping = self.usable(public_port)?;
         let is_live = |&(_, forgotten): &(&SocketAddr, &VirtualTime)| *forgotten > now;
         let mut peers = mapping.peers.iter().filter(is_live).map(|(peer, _)| peer);
         let is_let_in = match nat.kind {
@@ -94,8 +100,18 @@ impl Mappings {
 
     /// Where this port leads, if it has a mapping.
     pub fn user(&self, public_port: u16, now: VirtualTime) -> Option<Local> {
-        let mapping = self.by_public_port.get(&public_port)?;
+        let mapping = self.usable(public_port)?;
         mapping.peers.values().any(|&forgotten| forgotten > now).then_some(mapping.local)
+    }
+
+    fn usable(&self, public_port: u16) -> Option<&Mapping> {
+        self.by_public_port.get(&public_port).filter(|mapping| !mapping.is_abandoned)
+    }
+
+    /// Has the node's mappings only keep their ports, until they expire.
+    pub fn abandon(&mut self, node: NodeId) {
+        self.by_public_port.values_mut().for_each(|it| it.is_abandoned |= it.local.0 == node);
+        self.by_local.retain(|(local, _)| local.0 != node);
     }
 
     pub fn forget(&mut self, node: NodeId) {

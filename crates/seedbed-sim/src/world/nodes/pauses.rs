@@ -171,7 +171,7 @@ impl NodeTable {
         self.resumed.filter(|&node| self.is_free(node) && !self[node.index()].waiting.is_empty())
     }
 
-    /// Takes the first thing that waited for the node that has just resumed. A signal that `is_fatal` comes even before the
+    /// Takes the first thing that waited for the node that has just resumed, and when it came. A signal that `is_fatal` comes even before the
     /// rest of its turn. Only signals reach a busy node. A plain node that `is_slow` reads a datagram only when nothing else
     /// waits, since its real driver serves timers, syncs and commands between any two.
     #[inline]
@@ -179,7 +179,7 @@ impl NodeTable {
         &mut self,
         is_fatal: impl Fn(NodeId, Signal) -> bool,
         is_slow: impl Fn(NodeId) -> bool,
-    ) -> Option<(NodeId, Waiting)> {
+    ) -> Option<(NodeId, VirtualTime, Waiting)> {
         let node = self.resumed.take().filter(|node| self.states[node.index()].pause.is_none())?;
         let is_busy = self.states[node.index()].work.is_some();
         let reads_last = is_slow(node) && !self.has_threads(node);
@@ -189,9 +189,9 @@ impl NodeTable {
         let signals = waiting.partition_point(|&(came, _)| came < VirtualTime::NEVER)..waiting.len();
         let goes_ahead = |place: &usize| !(reads_last && matches!(waiting[*place].1, Waiting::Datagram(_)));
         let oldest = if is_busy { signals.start } else { (0..signals.start).find(goes_ahead).unwrap_or(0) };
-        let (_, first) = waiting.remove(signals.into_iter().find(is_end).unwrap_or(oldest))?;
+        let (came, first) = waiting.remove(signals.into_iter().find(is_end).unwrap_or(oldest))?;
         self.resumed = Some(node);
-        Some((node, first))
+        Some((node, came, first))
     }
 }
 

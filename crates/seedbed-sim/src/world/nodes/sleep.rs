@@ -20,7 +20,7 @@ impl NodeTable {
         state.keep_status(&timeline.log);
         (state.pause, state.paused_by_script) = (Some(waking), end.is_none());
         state.asleep = Some((timeline.now(), id));
-        state.resumption = Some((Resumption::Unnoticed, end.unwrap_or(VirtualTime::NEVER)));
+        state.resumption = Some((Resumption::AfterSleep, end.unwrap_or(VirtualTime::NEVER)));
         timeline.record(id, None, node, false, RecordKind::Pause);
         if let Some(end) = end {
             timeline.schedule(end, waking, Task::Resume(node));

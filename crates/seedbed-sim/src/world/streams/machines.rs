@@ -41,7 +41,9 @@ impl World {
                 }
                 self.run_stack(node, id, StackCall::Ring).then_some(StreamNews::Timer)
             }
-            StreamTask::News(news @ StreamNews::Interface) => self.nodes.has_threads(node).then_some(news),
+            StreamTask::News(news @ (StreamNews::Interface | StreamNews::Calendar)) => {
+                self.nodes.has_threads(node).then_some(news)
+            }
             // Another turn may have told the node already.
             StreamTask::News(news) => self.turns.processes.has_stream_news(node).then_some(news),
         };

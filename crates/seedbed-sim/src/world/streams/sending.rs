@@ -73,8 +73,10 @@ impl World {
         let Some(Leaving { node, id, cause, event, mut segment }) = self.streams.leaving.pop_front() else {
             return false;
         };
-        let is_stranded =
-            self.nodes[node.index()].has_roamed && !self.routes.leads_to(segment.ends.local, node);
+        // On IPv6, Linux goes on sending from an address that has gone.
+        let is_stranded = self.nodes[node.index()].has_roamed
+            && segment.ends.local.ip().to_canonical().is_ipv4()
+            && !self.routes.leads_to(segment.ends.local, node);
         let Departure { mut datagram, receiver, inner_ports, expires, .. } =
             self.address_segment(node, &segment);
         if self.impairments.are_any() {

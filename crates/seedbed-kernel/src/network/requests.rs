@@ -66,7 +66,7 @@ pub(crate) fn notices(old: &Network, new: &Network) -> Vec<(u32, Vec<u8>)> {
     ];
     let mut notices = Vec::new();
     for (kind, groups, listed, unchanged) in changes {
-        // Linux drops the default route of IPv4 in silence, when its address goes.
+        // When an address of IPv4 goes, Linux drops the default route in silence, unless that named it as its source.
         let is_silent = |body: &[u8]| kind == RTM_DELROUTE && body[..2] == [AF_INET as u8, 0];
         for body in listed.iter().filter(|body| !unchanged.contains(body) && !is_silent(body)) {
             let length = (size_of::<Header>() + body.len()) as u32;

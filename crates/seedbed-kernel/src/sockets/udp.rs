@@ -140,11 +140,6 @@ pub(super) fn send(
     if scope == 0 {
         socket.check_device(to.ip, 0)?;
     }
-    // The route that a socket keeps to its own machine leads through `lo`, and so fits that scope too.
-    let has_kept_route = scope == Device::Loopback.index()
-        && socket.peer.is_some_and(|peer| peer.ip == to.ip)
-        && kernel.network.is_local(to.ip);
-    let scope = if has_kept_route { Device::Ethernet.index() } else { scope };
     let route = find_route(kernel, id, to, scope, &settings)?;
     let (to, mtu) = (Endpoint { ip: route.destination, ..to }, kernel.network.mtu(&route));
     // Linux asks for the permission only when it looks for a route, and a socket keeps the one to its peer.

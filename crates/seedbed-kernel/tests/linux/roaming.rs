@@ -52,7 +52,10 @@ fn observe(machine: &mut Machine, roam: impl FnOnce(&mut Machine)) -> Vec<String
     let routes = std::iter::from_fn(|| machine.read(of_routes, 1000).ok());
     let of_default =
         routes.filter(|bytes| bytes[17] == 0).map(|bytes| u16::from_ne_bytes([bytes[4], bytes[5]]));
-    seen.push(format!("{:?}", Vec::from_iter(of_default)));
+    // Linux tells that it has gone only if it named a source, and older releases never do. So no node may count on that.
+    let of_default = Vec::from_iter(of_default);
+    let is_told = matches!(machine, Machine::Real) && of_default.first() == Some(&RTM_DELROUTE);
+    assert_eq!(of_default[usize::from(is_told)..], [RTM_NEWROUTE]);
     for ((any, [old, new, peer], _), (sockets, watcher)) in families.into_iter().zip(sockets) {
         let peer = SocketAddr::new(peer, 9000);
         for socket in sockets.into_iter().chain([machine.bound(any)]) {

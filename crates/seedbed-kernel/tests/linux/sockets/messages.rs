@@ -143,6 +143,17 @@ pub fn send(side: &mut Side, choices: &Choices) -> String {
     };
     let mut messages = Vec::from_iter((0..if number == sendmmsg { 2 } else { 1 }).map(pick_message));
     let flags = MSG_NOSIGNAL | side.pick(&[0, 0, MSG_DONTWAIT, MSG_CONFIRM, MSG_EOR]);
+    // Kernels differ in whether a socket that is connected to its own link-local address reaches that by the scope of `lo`.
+    let own = HOSTS[side.host].link_local();
+    let is_by_lo = |it: &Message| it.name.get(8..25) == Some(&[&own.octets()[..], &[1]].concat());
+    if messages.iter().any(is_by_lo)
+        && side
+            .machine
+            .name(Sysno::getpeername, socket)
+            .is_ok_and(|peer| peer.is_some_and(|it| it.ip() == own))
+    {
+        return "skipped".into();
+    }
     let sent = transfer(side, number, socket, flags, &mut messages);
     format!("sent {:?}", sent.map(|headers| Vec::from_iter(headers.iter().map(|header| header.msg_len))))
 }

@@ -5,7 +5,7 @@
 //! | 8 | `seedbed` and a zero byte |
 //! | 4 | The format's version, little-endian |
 //! | 4 | The body's length, little-endian |
-//! | length | The [`Trace`], in the [`tagged`] encoding (in version 1, postcard) |
+//! | length | The [`Trace`], in the [`tagged`] encoding, compressed with zstd. Up to version 6 it is not compressed, and in version 1 it is postcard |
 //! | 32 | The BLAKE3 of all the bytes before |
 //!
 //! Later versions keep this frame, so a file from a newer seedbed is told apart from a damaged one.
@@ -23,6 +23,8 @@ use crate::whole_file::write_whole;
 
 const MAGIC: &[u8; 8] = b"seedbed\0";
 const VERSION: u32 = 7;
+/// A higher level gains under a tenth. See `journal/what-a-red-night-stores.md`.
+const COMPRESSION_LEVEL: i32 = 3;
 const HEADER_LEN: usize = 16;
 const CHECKSUM_LEN: usize = 32;
 const GET_ANOTHER: &str = "fetch or copy it again, or rerun its seed";
@@ -73,16 +75,22 @@ pub enum ReadError {
 impl Trace {
     /// The extension of trace and artifact files.
     pub const EXTENSION: &str = "seedbed";
-    /// The size of the largest file that is read.
+    /// The [size](Self::size_of) of the largest file that is read.
     pub const BYTES_MAX: usize = 64 << 20;
 
-    /// The file's bytes. Equal traces give equal bytes.
+    /// The file's bytes. Equal traces give equal bytes, with one release of zstd.
     pub fn encode(&self) -> Vec<u8> {
-        let body = tagged::encode(self);
+        let body = zstd::bulk::compress(&tagged::encode(self), COMPRESSION_LEVEL)
+            .expect("compressing in memory cannot fail");
         let length = u32::try_from(body.len()).expect("a schedule of 4 GiB exceeds every limit on a run");
         let mut file = [MAGIC, &VERSION.to_le_bytes()[..], &length.to_le_bytes(), &body].concat();
         file.extend(Digest::of(&file).0);
         file
+    }
+
+    /// What a file of today's format counts against a limit: its length, or that of its unpacked body if that is more.
+    pub fn size_of(file: &[u8]) -> usize {
+        file.get(HEADER_LEN..).and_then(unpacked_len).unwrap_or(0).max(file.len())
     }
 
     /// Checks and decodes the bytes of a file of any version.
@@ -108,7 +116,12 @@ impl Trace {
             _ if body.len() != length => Err(DecodeError::Damaged),
             1 => Ok(v1::trace(body)?),
             // Later versions only added fields, but a reader that skipped them would draw wrong conclusions.
-            2..=VERSION => Ok(tagged::decode(body)?),
+            2..=6 => Ok(tagged::decode(body)?),
+            VERSION if Self::size_of(file) > Self::BYTES_MAX => Err(DecodeError::Oversized),
+            VERSION => {
+                let unpacked = zstd::bulk::decompress(body, unpacked_len(body).unwrap_or(0));
+                Ok(tagged::decode(&unpacked.map_err(<Malformed as serde::de::Error>::custom)?)?)
+            }
             _ => Err(DecodeError::Version(version)),
         }
     }
@@ -139,10 +152,15 @@ impl Trace {
     }
 }
 
+/// The length that a compressed body declares. Unpacking it yields no more.
+fn unpacked_len(body: &[u8]) -> Option<usize> {
+    zstd::zstd_safe::get_frame_content_size(body).ok()?.map(|length| length as usize)
+}
+
 /// Writes a trace's bytes, unless they could not be read back.
 fn write_readable(path: &Path, file: &[u8]) -> io::Result<()> {
-    if file.len() > Trace::BYTES_MAX {
-        let (size, limit) = (file.len().div_ceil(1 << 20), Trace::BYTES_MAX >> 20);
+    if Trace::size_of(file) > Trace::BYTES_MAX {
+        let (size, limit) = (Trace::size_of(file).div_ceil(1 << 20), Trace::BYTES_MAX >> 20);
         let why = format!(
             "the run's file would have {size} MiB, and none over {limit} MiB can be read; use a shorter run or a shrunk schedule"
         );

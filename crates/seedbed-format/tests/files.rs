@@ -99,7 +99,7 @@ const LIBRARIES_6: &[u8] = include_bytes!("samples/libraries-6.seedbed");
 const LISTED_6: &[u8] = include_bytes!("samples/listed-6.seedbed");
 
 fn every_version() -> Vec<&'static [u8]> {
-    [SAMPLES, SAMPLES_2, SAMPLES_3].concat()
+    [&SAMPLES[..], &SAMPLES_2, &SAMPLES_3, &[BRANCH_7]].concat()
 }
 
 /// `file` after `edit`, with its checksum made right again.
@@ -148,13 +148,18 @@ fn remove_retired_fields(value: &mut Value) {
 
 /// The body of `file`, read with no knowledge of its types.
 fn body(file: &[u8]) -> Value {
-    rmpv::decode::read_value(&mut &file[16..]).unwrap()
+    rmpv::decode::read_value(&mut &unpacked(file)[..]).unwrap()
+}
+
+fn unpacked(file: &[u8]) -> Vec<u8> {
+    let body = &file[16..file.len() - 32];
+    if file[8] < 7 { body.to_vec() } else { zstd::decode_all(body).unwrap() }
 }
 
 #[test]
-fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
+fn each_sample_of_version_2_is_written_back_with_the_same_body() {
     for file in SAMPLES_2.into_iter().chain([LONG_2]) {
-        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 7));
+        assert_eq!(unpacked(&Trace::decode(file).unwrap().encode()), unpacked(file));
     }
 }
 
@@ -260,7 +265,7 @@ fn the_records_that_version_6_added_still_mean_what_they_meant() {
 #[test]
 fn what_version_7_added_still_means_what_it_meant() {
     let branch = Trace::decode(BRANCH_7).unwrap();
-    assert_eq!(branch.encode(), BRANCH_7);
+    assert_eq!((BRANCH_7[8], body(&branch.encode())), (7, body(BRANCH_7)));
     let origin = |stored: &StoredSchedule| match stored {
         StoredSchedule::Branched { origin, .. } => origin.clone(),
         other => panic!("{other:?}"),
@@ -435,7 +440,7 @@ proptest! {
         });
         match Trace::decode(&forged) {
             Ok(trace) => prop_assert_eq!(Trace::decode(&trace.verdict().1), Ok(trace)),
-            Err(error) => prop_assert!(matches!(error, DecodeError::Malformed(_))),
+            Err(error) => prop_assert!(matches!(error, DecodeError::Malformed(_)) || (error == DecodeError::Oversized && forged[8] == 7)),
         }
     }
 }
@@ -466,4 +471,23 @@ fn a_file_that_could_not_be_read_is_not_saved() {
         assert!(error.to_string().contains("would have 65 MiB"), "{error}");
     }
     assert_eq!((folder.path().read_dir().unwrap().count(), Trace::read(&path).unwrap()), (1, small));
+}
+
+#[test]
+fn a_small_file_that_unpacks_beyond_the_limit_is_refused() {
+    let reasons = vec!["x".repeat(Trace::BYTES_MAX)];
+    let file = Trace::decode(PASS).unwrap().with_evidence(Evidence::Inconclusive(reasons)).encode();
+    assert!(file.len() < 1 << 20);
+    assert_eq!(Trace::decode(&file), Err(DecodeError::Oversized));
+}
+
+/// The sample is what 0.6.0 stored for a run of 60 reference nodes with two defects. The mean of such runs was 607 KB.
+#[test]
+fn the_files_of_a_red_night_of_40_000_runs_fit_in_8_gib() {
+    let stored = include_bytes!("samples/red-night-6.seedbed");
+    let trace = Trace::decode(stored).unwrap();
+    let file = trace.encode();
+    let mean = 607_000 * file.len() / stored.len();
+    assert!(40_000 * mean < 8 << 30, "{mean} bytes");
+    assert_eq!(Trace::decode(&file), Ok(trace));
 }

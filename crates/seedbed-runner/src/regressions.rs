@@ -99,7 +99,7 @@ impl Regressions {
         }
         let decisions = artifact.shrunk.schedule.decisions();
         let kept = trace.with_evidence(Evidence::failed(artifact));
-        if kept.digested(Which::Shrunk).is_some() || kept.encode().len() > Trace::BYTES_MAX {
+        if kept.digested(Which::Shrunk).is_some() || Trace::size_of(&kept.encode()) > Trace::BYTES_MAX {
             return Err(Error::Input(format!(
                 "shrinking left {decisions} decisions, which are too many to keep; find the failure in a smaller run"
             )));

@@ -32,7 +32,8 @@ impl FailureAlarm {
     }
 }
 
-/// Early notice of a failure behind a run's first, or in another attempt of its search. No [`FailureAlarm`] shows it, since that one's log ends sooner.
+/// Early notice of a failure behind a run's first, of the log behind its only one, or of a failure in another attempt of its search.
+/// No [`FailureAlarm`] shows it, since that one's log ends sooner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaterFailure {
     /// The check that failed, for people.

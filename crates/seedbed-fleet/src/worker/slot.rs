@@ -264,8 +264,8 @@ fn run(
         judged = raising_any_difference(runner, lease, alarm, |runner| runner.twin(&old.build, judged))?;
     }
     let twin = judged.verdict.twin.take();
-    if judged.file.len() > TRACE_BYTES_MAX {
-        let (outcome, size) = (judged.verdict.outcome, judged.file.len());
+    let (outcome, size) = (judged.verdict.outcome, seedbed_format::Trace::size_of(&judged.file));
+    if size > TRACE_BYTES_MAX {
         let reason = format!(
             "its outcome was `{outcome}`, but its file has {size} bytes and the limit is {TRACE_BYTES_MAX}"
         );

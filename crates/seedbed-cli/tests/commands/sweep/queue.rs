@@ -10,8 +10,8 @@ use std::process::{Command, Stdio};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
-use seedbed_format::{KnownFailures, Seeds, Series};
-use seedbed_runner::{Build, Options, Runner};
+use seedbed_format::{Digest, KnownFailures, Seeds, Series, Verdict};
+use seedbed_runner::{Build, Options, Runner, Triage, Tried};
 use serde_json::Value;
 
 use super::{Fleet, Worker, until};
@@ -138,6 +138,25 @@ fn a_queued_run_that_does_not_repeat_is_not_green() {
     let said =
         project.run("old_and_new --seeds 1..4 --set leaks=true --known suite.toml --jobs 1").exits(107);
     assert!(said.all("verdict").iter().all(|line| line["outcome"] == "diverged"), "{}", said.stdout);
+}
+
+/// A worker that takes a queued run has only the ledger's alarms of its first execution.
+#[test]
+fn the_alarms_of_a_queued_run_with_one_failure_contradict_another_log_behind_it() {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let mut runner = Runner::start(&build, Options::default()).unwrap();
+    let run = Series::new("old_and_new", Seeds::only(1)).run(0);
+    let verdict = runner.run(&run).unwrap().verdict;
+    runner.set_known(verdict.failures.iter().map(|failure| failure.group()).collect());
+    let triage = Triage { may_wait: &|| true, on_unshrunk: &drop, on_shrunk: &drop };
+    let mut raised = Vec::new();
+
+    let tried = runner.try_run_with_notices(&run, |_, later| raised.extend(later), drop, Some(triage));
+
+    assert!(matches!(tried, Ok(Tried::Postponed(_))) && verdict.failures.len() == 1);
+    let elsewhere = Verdict { continued: Some(Digest::of(b"another log")), ..verdict.clone() };
+    assert!(!raised.iter().any(|later| later.is_hidden_by(&verdict)));
+    assert!(raised.iter().any(|later| later.is_hidden_by(&elsewhere)));
 }
 
 /// Sends SIGTERM to a command once it has printed a line with these words.

@@ -9,7 +9,7 @@
 | NW5, a wrong failure of the small kit | Its monitor cannot see a boot that is pending |
 | AB3 and AB4, planted defects that no stock check catches | They are older than this release |
 
-[The known issues](../docs/known-issues.md) have the other open bugs. Each of the last testers found five to seven new ones in half an hour, so more remain.
+[The known issues](../README.md#known-issues) have the other open bugs. Each of the last testers found five to seven new ones in half an hour, so more remain.
 
 ## Goals that were missed
 

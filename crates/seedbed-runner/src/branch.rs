@@ -195,6 +195,9 @@ impl Runner {
             attempt.until = Until::FirstFailure;
             ending = self.attempt(&attempt, drop)?;
         }
+        // A branch may need more than the file's own run did.
+        let limits = self.raised_limits(&trace.run.scenario);
+        let file = |evidence| Box::new(Trace { limits, ..trace.with_evidence(evidence) });
         Ok(match self.confirm(&attempt, &ending, None)? {
             Confirmed::Failure(artifact) => {
                 let is_follower = artifact.original.until != Until::FirstFailure;
@@ -202,11 +205,9 @@ impl Runner {
                     Artifact { is_counted: true, is_follower, is_out_of_budget: false, ..*artifact };
                 let recorded = ending.schedule.as_ref().expect("a failed attempt reports its schedule");
                 artifact.store_original_as(StoredSchedule::of_branch(recorded, stem.origin(*after, seed)));
-                Branched::Failed(trace.with_evidence(Evidence::failed(artifact)).into())
+                Branched::Failed(file(Evidence::failed(artifact)))
             }
-            Confirmed::Diverged(both) => {
-                Branched::Diverged(trace.with_evidence(Evidence::Diverged(both)).into())
-            }
+            Confirmed::Diverged(both) => Branched::Diverged(file(Evidence::Diverged(both))),
         })
     }
 }

@@ -4,8 +4,9 @@ use std::fs;
 use std::net::SocketAddr;
 
 use seedbed::prelude::*;
-use seedbed::{Happening, Monitor, Review, Seen};
+use seedbed::{Faults, Happening, Link, Monitor, Review, Seen, Tokio, TokioNode};
 use serde_json::Value;
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::fixture::{Project, Said};
 use crate::planted::{Answer, Asker, Flaw, Question, ask};
@@ -272,4 +273,128 @@ fn what_cannot_be_branched_is_refused_with_the_reason() {
     }
     let searched = project.run("searched_copy --strategy exhaustive").exits(100).last("verdict");
     branch(&project, &searched["artifact"].to_string(), "--at 0").exits(2).says("an exhaustive search");
+}
+
+/// Goes wrong after so long, unless a datagram has come.
+struct Impatient(bool);
+
+impl Node for Impatient {
+    type Config = std::time::Duration;
+    type Command = SocketAddr;
+    type Event = ();
+
+    fn boot(&patience: &Self::Config, cx: &mut Context<()>) -> Self {
+        cx.publish("wrong", &false);
+        cx.set_timer(patience, 0);
+        Self(false)
+    }
+
+    fn on_command(&mut self, cx: &mut Context<()>, peer: SocketAddr) {
+        cx.send(peer, b"?", Question);
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {
+        self.0 = true;
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        cx.publish("wrong", &!self.0);
+    }
+}
+
+#[seedbed::scenario(faults = [drop])]
+fn two_go_wrong(sim: &mut Sim<Impatient>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", secs(1)), sim.start("bob", secs(2)));
+    sim.command(bob, sim.view().address(ada));
+    sim.never("right", published("wrong", |it: &bool| *it)).during(secs(5))
+}
+
+/// The file of the first seed that fails with an entry which `is_wanted`, and its events.
+fn found(project: &Project, run: &str, is_wanted: impl Fn(&Value) -> bool) -> (String, Vec<Value>) {
+    let files = project.run(run).exits(100).all("verdict").into_iter().map(|it| it["artifact"].clone());
+    let with_log =
+        |file: Value| (file.to_string(), project.sh(&format!("seedbed log {file} --json")).all("event"));
+    files.filter(Value::is_string).map(with_log).find(|(_, events)| events.iter().any(&is_wanted)).unwrap()
+}
+
+#[test]
+fn a_value_that_goes_wrong_first_at_another_node_avoids_nothing() {
+    let project = Project::new();
+    let (file, events) = found(&project, "two_go_wrong --strategy plain --seed 0", |_| true);
+    let line =
+        branch(&project, &file, &format!("--at {} --drop --seeds 4", first(&events, "send"))).last("branch");
+    assert!(line["avoided"] == false && line["same"] == 4, "{line}");
+}
+
+#[test]
+fn a_branch_keeps_the_limits_that_it_was_given() {
+    let (project, file, events) = caught();
+    let more = format!("--shrunk --at {} --seeds 1 --memory-limit 4096", first(&events, "duplicate"));
+    let file = branch(&project, &file, &more).exits(100).last("branched")["artifact"].clone();
+    let trace = seedbed_format::Trace::read(&project.path(file.as_str().unwrap())).unwrap();
+    assert_eq!(trace.limits.memory, Some(4096 << 20));
+}
+
+/// Dials the address that it is given, and then reports every 10 ms.
+struct Dialler;
+
+impl TokioNode for Dialler {
+    type Config = ();
+    type Command = SocketAddr;
+    type Event = ();
+
+    async fn run((): (), link: Link<Self>) {
+        let _listener = TcpListener::bind(link.address()).await.unwrap();
+        let _stream = TcpStream::connect(link.command().await).await;
+        loop {
+            link.emit(&());
+            tokio::time::sleep(millis(10)).await;
+        }
+    }
+}
+
+/// It fails if the first `Syn` is lost.
+#[seedbed::scenario(faults = [drop])]
+fn second_syn(sim: &mut Sim<Tokio<Dialler>>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.command(ada, sim.view().address(bob));
+    sim.spare(packet!(seedbed::tcp::SynAck), Faults::DROP);
+    let has_connected = sim.wait(event!(())).at_most(millis(900))?.is_some();
+    sim.run_for(millis(500))?;
+    sim.check("it connects at once", has_connected)
+}
+
+#[test]
+fn only_the_first_transmission_of_a_segment_can_be_changed() {
+    let project = Project::new();
+    let (file, events) =
+        found(&project, "second_syn --strategy dense --seeds 0..100", |it| it["kind"] == "deliver");
+    let (sent, repeated) = (first(&events, "send"), first(&events, "deliver"));
+    branch(&project, &file, &format!("--at {repeated} --drop"))
+        .exits(2)
+        .says(&format!("repeats that of event {sent}"));
+    assert_eq!(
+        branch(&project, &file, &format!("--at {sent} --deliver --seeds 1")).last("branch")["avoided"],
+        true
+    );
+}
+
+#[seedbed::scenario(faults = [preempt])]
+fn stalled(sim: &mut Sim<Tokio<Dialler>>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.command(ada, sim.view().address(bob));
+    sim.run_for(secs(5))?;
+    sim.check("it ends well", false)
+}
+
+#[test]
+fn a_stall_can_be_dropped() {
+    let project = Project::new();
+    let (file, events) = found(&project, "stalled --strategy dense --seeds 0..8", |it| it["kind"] == "stall");
+    let at = first(&events, "stall");
+    let branched =
+        branch(&project, &file, &format!("--at {at} --drop --seeds 1")).exits(100).last("branched");
+    let log = project.sh(&format!("seedbed log {} --json", branched["artifact"])).all("event");
+    assert_eq!(log[..at as usize], events[..at as usize]);
+    assert!(log.iter().all(|it| it["id"] != events[at as usize]["id"]));
 }

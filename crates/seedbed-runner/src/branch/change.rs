@@ -45,6 +45,7 @@ impl Runner {
                 .iter()
                 .position(|decision| is_logged_as(decision, &trunk.event));
             return match step.filter(|_| change == Change::Drop) {
+                Some(stall) if matches!(what, What::Stall { .. }) => self.without_stall(trunk, stall),
                 Some(step) => self
                     .without_step(trunk, step)?
                     .ok_or_else(|| refuse("the scenario declares this step, and its checks may rely on it")),
@@ -53,14 +54,24 @@ impl Runner {
             };
         };
         let to = datagram.to.ok_or_else(|| refuse("its datagram is for no node"))?;
-        let mut departure = None;
-        self.replay_between(&trunk.stem, datagram.sent, datagram.sent, |entry| match entry.what {
+        // A segment that is repeated has the id of its first transmission, which alone takes a decision.
+        let start = if datagram.tcp.is_some() { VirtualTime::ZERO } else { datagram.sent };
+        let (mut departure, mut earlier) = (None, None);
+        self.replay_between(&trunk.stem, start, datagram.sent, |entry| match entry.what {
+            What::Send(..) if entry.id == id && entry.time < datagram.sent => {
+                earlier.get_or_insert(entry.index);
+            }
             What::Send(..) if entry.id == id => departure = Some(Departure { send: id, is_copy: false }),
             What::Duplicate(_) if entry.id == id && entry.decided => {
                 departure = entry.cause.map(|send| Departure { send, is_copy: true });
             }
             _ => {}
         })?;
+        if let Some(first) = earlier {
+            return Err(refuse(&format!(
+                "its segment repeats that of event {first}, and only that one can be changed"
+            )));
+        }
         let Departure { send, is_copy } =
             departure.ok_or_else(|| refuse("its datagram is a forgery, or a copy that the scenario made"))?;
 
@@ -112,6 +123,14 @@ impl Runner {
         )
     }
 
+    /// The trunk that leaves its schedule just before the stall at this place, which it lacks.
+    fn without_stall(&mut self, mut trunk: Trunk, place: usize) -> Result<Trunk, Error> {
+        trunk.stem.apply(Edit { removed: vec![place as u64], added: None });
+        trunk.after = trunk.event.index - 1;
+        trunk.alone = self.recurrence_under(&trunk.stem, trunk.stem.schedule.clone())?;
+        Ok(trunk)
+    }
+
     /// The trunk that leaves its schedule just before the step at this place, and never takes it. It is `None` if the
     /// scenario insists on the step.
     fn without_step(&mut self, mut trunk: Trunk, place: usize) -> Result<Option<Trunk>, Error> {
@@ -159,12 +178,16 @@ impl Runner {
     }
 }
 
-/// Whether `decision` is a step, and `entry` one of those that it logs.
+/// Whether `decision` is a step or a stall, and `entry` one of those that it logs.
 fn is_logged_as(decision: &Decision, entry: &Entry) -> bool {
     entry.decided
         && match *decision {
             Decision::Step(Step { when: Trigger::InPlaceOf { event, .. }, .. }) => event == entry.id,
             Decision::Step(Step { id, .. }) => id == entry.id,
+            Decision::Stall { event, stall, .. } => {
+                entry.cause == Some(event)
+                    && matches!(entry.what, What::Stall { stall: it, .. } if it == stall)
+            }
             _ => false,
         }
 }

@@ -282,7 +282,10 @@ impl<E: Message> Guard<E> {
                 .iter()
                 .any(|(old, known)| old == number && nodes.iter().all(|it| known.contains(it)))
         };
-        for (alternative, nodes) in held.into_iter().filter(is_new) {
+        for (alternative, mut nodes) in held.into_iter().filter(is_new) {
+            // Those that stand are another instance's, so a node's failure is the same whoever failed before it.
+            let standing = self.standing.iter().find(|(old, _)| *old == alternative);
+            nodes.retain(|node| standing.is_none_or(|(_, known)| !known.contains(node)));
             let nodes = Self::culprits(nodes, seen, review.view);
             let mut message = match seen {
                 Some(Seen { what: Happening::Event(event), time, .. }) => format!("{event:?} at {time}"),

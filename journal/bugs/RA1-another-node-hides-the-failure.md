@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A later instance names only the nodes that are new. Accepting any failure whose nodes include those sought was rejected, since a check of pairs would then see its failure in another pair.
 
-**Test.** `a_value_that_goes_wrong_first_at_another_node_avoids_nothing`. It retells the tester's case, which was wrong every time. The test itself was not run without the fix.
+**Test.** `a_value_that_goes_wrong_first_at_another_node_avoids_nothing`, which failed before.

@@ -145,7 +145,7 @@ fn a_queued_run_that_does_not_repeat_is_not_green() {
 fn the_alarms_of_a_queued_run_with_one_failure_contradict_another_log_behind_it() {
     let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
     let mut runner = Runner::start(&build, Options::default()).unwrap();
-    let run = Series::new("old_and_new", Seeds::only(1)).run(0);
+    let run = Series::new("old_and_new", Seeds::only(1)).run(1);
     let verdict = runner.run(&run).unwrap().verdict;
     runner.set_known(verdict.failures.iter().map(|failure| failure.group()).collect());
     let triage = Triage { may_wait: &|| true, on_unshrunk: &drop, on_shrunk: &drop };

@@ -1,0 +1,5 @@
+mod datagrams;
+mod mesh;
+mod recall;
+mod sharing;
+mod threads;

@@ -32,14 +32,14 @@ def trial(is_control):
         if not is_control:
             so_far, deadline = used_kib(out), time.monotonic() + 1
             backup.send_signal(signal.SIGCONT)
-            while used_kib(out) == so_far and time.monotonic() < deadline:
+            while used_kib(out) < so_far + 2048 and time.monotonic() < deadline:
                 pass
             backup.send_signal(signal.SIGSTOP)
 
     for sweep in sweeps:
         assert cluster.call("delete", sweep)[0] == 0
         read_a_little()
-    is_freed = until(lambda: read_a_little() or state_mib() < before / 4, 25, 3)
+    is_freed = until(lambda: read_a_little() or state_mib() < before / 4, 20, 1)
     print(f"  The state took {before} MiB, and takes {state_mib()}")
     assert is_control or backup.poll() is None, "the backup has ended"
     if not is_control:

@@ -1,6 +1,6 @@
 # A dead coordinator is retired, and only a running one may say so
 
-Only three coordinators still do this. Five [rejoin from running peers](running-majority.md), whose ranks have also replaced the comparisons of trust below.
+No release since 0.6.0 does this, because it [cannot be made safe](replaced-processes.md#why-retirement-is-gone). Five had stopped earlier, and [rejoin from running peers](running-majority.md), whose ranks have also replaced the comparisons of trust below.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # When a running majority may serve
 
-This entry has the [model's](../experiments/running-majority) results, and the designs. Running peers are [built](#what-was-built), and the mark is not.
+This entry has the [model's](../experiments/running-majority) results, and the designs. Running peers are [built](#what-was-built), and the mark is not. [Retirement has since been deleted](replaced-processes.md), and ranks no longer make a process count.
 
 ## The problem
 

@@ -111,7 +111,6 @@ tests:
       - { series: 'seedbed_leading{instance="a"}', values: 1x30 }
       - { series: 'seedbed_followers_losing_large_messages{instance="a"}', values: 1x30 }
       - { series: 'seedbed_leader_seconds_behind{instance="a"}', values: 0x9 30x20 }
-      - { series: 'seedbed_coordinators_retired{instance="a"}', values: 0x14 1x15 }
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 5m
@@ -122,7 +121,6 @@ tests:
         exp_samples:
           - { labels: '{alertname="SeedbedLargeMessagesLost"}', value: 1 }
           - { labels: '{alertname="SeedbedLeaderBehind"}', value: 1 }
-          - { labels: '{alertname="SeedbedCoordinatorRetired"}', value: 1 }
   - name: every worker is benched or cut off
     interval: 1m
     input_series:

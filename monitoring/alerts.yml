@@ -38,13 +38,6 @@ groups:
           severity: warning
         annotations:
           summary: "This coordinator has stopped answering. Start it or replace it before you restart any other."
-      - alert: SeedbedCoordinatorRetired
-        expr: seedbed_coordinators_retired > 0
-        for: 5m
-        labels:
-          severity: warning
-        annotations:
-          summary: "One coordinator of three is down or cut off. Start it or replace it before you restart any other."
       - alert: SeedbedDiskLow
         expr: seedbed_disk_low == 1
         for: 5m

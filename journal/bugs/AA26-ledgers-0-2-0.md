@@ -1,6 +1,6 @@
 # AA26. Ledgers that 0.2.0 made differ stay different
 
-Status: limit
+Status: open
 
 **Found by** a reader of the project's journal of bugs and its manual, a model, in 0.4.0.
 
@@ -9,12 +9,12 @@ under one leader and not under another, until it expires or is deleted. No later
 
 **Cause.** Nothing compares the coordinators' states.
 
-**Not fixed.** These ways were examined, and none was built.
+**Fix.** Each process compares its sweeps and their numbers of verdicts with each peer's, before it answers a read (`ledger/copies.rs`). If it lacks any, it takes that peer's state, provided that this has all of its own.
+The states' sums could not be compared, since a row keeps the bytes of the format that wrote it.
 
-- The states' sums differ between sound copies too, since a row keeps the bytes of the format that wrote it.
-- The lists of sweeps could be compared. But replacing a follower's state with the leader's would remove saved verdicts whenever the leader is the one that refused the sweep.
-- A repair that loses nothing must carry one sweep with all its rows from one coordinator into the log.
+**What is left.** If two copies each have verdicts that the other lacks, both log an error with the remedy, and answers still depend on which leads. Merging them would have to carry a sweep with all its rows into the log, and was not built.
+A leader also answers without a sweep whose only holder it has not yet reached.
 
-No release since 0.2.0 can make such a ledger, so the remedy is an upgrade step in the changelog: back the cluster up while a coordinator that has the sweep leads, and restore that. A restore gives every coordinator the same state.
+**Cost.** A list of the sweeps from each peer, at each start.
 
-**Test.** The expected failure `ledger/copies-stay-different.py`, which plants the difference.
+**Test.** `a_copy_that_refused_a_sweep_which_the_others_took_comes_to_hold_it`, which plants the difference, and was an expected failure.

@@ -11,4 +11,5 @@ certificate that expires could tell them apart, and no clock is trusted. Copy th
 
 **Test.** The expected failure `ledger/revocation-out-of-reach.py`.
 
-Coordinators store what they have heard (BR4). A worker could too, but that would not help one that has never heard it, nor a client, which keeps no data.
+**What is mended.** A worker now stores the revocations that it has heard, as coordinators do (BR4), so a restart with an old file trusts none again. The test is
+`a_worker_that_restarts_with_an_old_file_still_refuses_a_revoked_coordinator`. That does not help one that has never heard it, nor a client, which keeps no data.

@@ -15,5 +15,8 @@ a verdict.
 **The limit.** Where the peers that keep running are no majority, it still waits. That costs time, and no answer. We modelled a mark in memory that would let a restarted process go on.
 As proposed it loses a verdict in 9 steps, and with witnesses in 13, so it was not built. The same entry shows why no rule can serve when all restart beside a dead one.
 
+Retirement had let three restart in turn once the dead one had been silent for 20 s. It lost verdicts (DA1), and is [gone](../replaced-processes.md#why-retirement-is-gone). For the same reason it cannot bring back what five had under 0.5.0,
+where two could restart at once beside a retired one: the peers that ran were no majority, and could all be replaced processes.
+
 **Test.** `ledger::tests::running`, and the episodes `lost-zone` and `restart-beside-one-down`. `a_silent_peer_must_not_be_skipped` and `two_running_peers_may_both_lack_a_verdict` show the loss that the wait
 prevents. The expected failure is `ledger/restart-beside-a-dead-peer.py`.

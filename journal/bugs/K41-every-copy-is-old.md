@@ -26,11 +26,10 @@ never was. So it denies it in B. Only something that differs between the two cou
 | The clock | A's outage can be as long as B |
 | Inode numbers and times of birth | They show a copy made with `cp`, but not a volume's snapshot. They would also stall a cluster whose directories were only moved, as each restore's are |
 
-**What is promised.** A saved verdict is kept as long as one coordinator's disk holds it. Losing one takes old or empty disks on a majority at once. If two are empty, the cluster stalls and says so. If they are
+**What is promised.** A saved verdict is kept as long as one coordinator's disk holds it. Losing one takes old or empty disks on a majority at once. If a majority is empty, the cluster stalls and says so. If some are
 old copies, it cannot tell, and goes on from the latest history that is left. A client that had seen the verdict stops with an error, and a new one is told nothing.
 
-**The second half.** The evidence of a fork is an applied write, and the state was not synced as it was written. It is now synced at each
-leader's first write, before that write is answered, at the cost of one sync for each election.
+**The second half.** The evidence of a fork is an applied write, and the state was not synced as it was written. It is now [in the log](DN3-later-disk-overwrites-a-sweep.md).
 
-**Test.** `a_leaders_first_write_is_synced_in_its_state_before_it_is_answered`, which fails without that sync. For the first half,
+**Test.** `a_later_disk_overwrites_no_verdict_although_its_holder_has_lost_what_it_applied`. For the first half,
 `a_client_finds_out_that_every_disk_was_rolled_back`, and the expected failure `ledger/every-copy-is-old.py`.

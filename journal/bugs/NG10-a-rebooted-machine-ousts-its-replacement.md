@@ -1,6 +1,6 @@
 # NG10. A replaced machine that boots again ousts its replacement
 
-Status: open
+Status: fixed
 
 **Found by** a tester. In 0.5.0 the old process exits, but its replacement cannot rejoin beside two dead coordinators.
 
@@ -9,11 +9,9 @@ for a leader that could not call it. If 3 had died too, the cluster had no leade
 
 **Cause.** Old 5 takes a new rank from the clock. 4 checks it at the stale address and passes it on, and a rank that comes second-hand is not checked again.
 
-**What is mended.** The replacement no longer exits on one peer's word. It asks every peer where its address leads, and stays if more of them reach it than reach another. It then rejoins with a higher rank, and the old process exits.
-Of three, one objection still decides. The model already lets an outranked process take a new rank once any one peer reaches it, so it covers this rule.
-The test is `a_replaced_machine_that_boots_again_does_not_oust_its_replacement_through_one_old_file`, which failed before.
+**Fix.** A process takes no rank until [the peers that it needs have reached it](../replaced-processes.md), so the old machine has none to pass on, and the replacement goes on undisturbed.
+Taking ranks only from running coordinators had failed: `hearing_of_ranks_only_from_running_peers_leaves_a_cluster_stuck` shows why.
 
-**Why it is open.** That rejoin needs three running peers, so 1, 2 and the replacement still stall while 3 is dead. Passing ranks on is what tells a skipped leader of a rejoin, so saved verdicts depend on it (`journal/running-majority.md`).
-Taking them only from running coordinators fails the model: a peer that is rejoining refuses a running one whose higher rank it knows, and can then never tell it so. `hearing_of_ranks_only_from_running_peers_leaves_a_cluster_stuck` shows that.
+**Cost.** A rejoin takes about five round trips more.
 
-No case: the stall was reproduced only with the tester's script, which follows the steps above on loopback.
+**Test.** `a_replaced_machine_that_boots_again_does_not_oust_its_replacement_through_one_old_file`, which now also demands that the replacement keep its rank.

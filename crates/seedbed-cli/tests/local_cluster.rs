@@ -92,6 +92,19 @@ fn a_stopped_cluster_comes_back_but_not_in_another_shape() {
 }
 
 #[test]
+fn a_coordinator_outlives_a_hang_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(directory.path(), &["--coordinators=1"]);
+
+    kill_process(cluster.pids()[0], Signal::HUP).unwrap();
+
+    let mut status = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+    let status = status.args(["cluster", "status", "--cluster", "client.toml"]).current_dir(&directory);
+    let output = status.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
 fn a_second_launcher_in_one_directory_fails_and_says_why() {
     let directory = tempfile::tempdir().unwrap();
     let _running = Cluster::start(directory.path(), &[]);

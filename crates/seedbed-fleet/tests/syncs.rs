@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::num::NonZeroU32;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -330,22 +329,6 @@ async fn a_lone_coordinator_syncs_the_receipt_of_a_write_before_it_answers() {
     ledger.shut_down().await;
 }
 
-/// It is what shows that a disk which returns later is from a lost history.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_leaders_first_write_is_synced_in_its_state_before_it_is_answered() {
-    let lone = Lone::new();
-    let ledger = lone.start_on(&lone.config.data).await;
-
-    ledger.write(Vec::new()).await.unwrap();
-
-    let state = journals_under(&lone.root).into_iter().find(|path| !path.ends_with("log/0.jnl")).unwrap();
-    let synced = SYNCED_UP_TO.lock().unwrap()[&state];
-    // This begins the key of the row that names the write's incarnation.
-    let key = [2, 255, 255, 255, 255, 255, 255, 255];
-    assert!(fs::read(state).unwrap()[..synced].windows(key.len()).any(|bytes| bytes == key));
-    ledger.shut_down().await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn a_coordinator_recovers_from_a_flush_that_fails_while_writes_wait_for_it() {
     let lone = Lone::new();
@@ -421,11 +404,10 @@ fn configure(coordinators: usize) -> (tempfile::TempDir, ClusterFiles) {
     (directory, files)
 }
 
-fn start_three(retire_seconds: NonZeroU32) -> (tempfile::TempDir, ClusterFiles) {
+fn start_three() -> (tempfile::TempDir, ClusterFiles) {
     let (directory, files) = configure(3);
     for id in 1..=3 {
-        let (mut config, endpoint) = CoordinatorConfig::load(&files.coordinator(id)).unwrap();
-        config.ledger.retire_seconds = retire_seconds;
+        let (config, endpoint) = CoordinatorConfig::load(&files.coordinator(id)).unwrap();
         tokio::spawn(coordinator::run(config, endpoint, std::future::pending()));
     }
     (directory, files)
@@ -433,7 +415,7 @@ fn start_three(retire_seconds: NonZeroU32) -> (tempfile::TempDir, ClusterFiles) 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_whose_disks_are_all_slow_still_writes() {
-    let (_directory, files) = start_three(ledger::LedgerSettings::default().retire_seconds);
+    let (_directory, files) = start_three();
     let mut client = client::Client::new(&ClientConfig::load(&files.client()).unwrap());
     client.never_give_up(drop);
     soon(client.sweeps()).await.unwrap();
@@ -449,7 +431,7 @@ async fn a_cluster_whose_disks_are_all_slow_still_writes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_whose_disks_are_all_slow_takes_a_new_build() {
-    let (_directory, files) = start_three(ledger::LedgerSettings::default().retire_seconds);
+    let (_directory, files) = start_three();
     let mut client = client::Client::new(&ClientConfig::load(&files.client()).unwrap());
     client.never_give_up(drop);
     soon(client.sweeps()).await.unwrap();
@@ -471,7 +453,7 @@ fn noise(length: usize) -> Vec<u8> {
 
 /// Gives the leader's disk and the two followers' these faults, and requires that an ordinary client is served.
 async fn assert_served_despite(faults: [Option<Fault>; 3]) {
-    let (_directory, files) = start_three(ledger::LedgerSettings::default().retire_seconds);
+    let (_directory, files) = start_three();
     let endpoint = ClientConfig::load(&files.client()).unwrap();
     let find_leader = async {
         loop {
@@ -514,8 +496,8 @@ async fn a_sound_candidate_waits_for_a_slow_voter() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_follower_whose_disk_hangs_says_so_and_is_retired() {
-    let (_directory, files) = start_three(NonZeroU32::MIN);
+async fn a_follower_whose_disk_hangs_says_so() {
+    let (_directory, files) = start_three();
     let endpoint = ClientConfig::load(&files.client()).unwrap();
     let find = async |wanted: &dyn Fn(&ledger::LedgerStatus) -> bool| loop {
         let statuses = client::status(&endpoint).await.into_iter().filter_map(|(_, status)| status.ok());
@@ -532,36 +514,8 @@ async fn a_follower_whose_disk_hangs_says_so_and_is_retired() {
     soon(client.cancel(ledger::SweepId(1))).await.unwrap_err();
 
     soon(find(&|status| status.id == hung && matches!(status.phase, LedgerPhase::DiskFailed { .. }))).await;
-    soon(find(&|status| status.retired == Some(hung))).await;
     set_fault(&data, None);
     soon(find(&|status| status.id == hung && matches!(status.phase, LedgerPhase::Following { .. }))).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_retired_coordinator_is_taken_back_beside_a_slow_voter() {
-    let (_directory, files) = start_three(NonZeroU32::MIN);
-    let endpoint = ClientConfig::load(&files.client()).unwrap();
-    let mut client = client::Client::new(&endpoint);
-    client.never_give_up(drop);
-    let all = async |wanted: &dyn Fn(&ledger::LedgerStatus) -> bool, count| loop {
-        let statuses = client::status(&endpoint).await.into_iter().filter_map(|(_, status)| status.ok());
-        let ids = Vec::from_iter(statuses.map(|status| status.ledger).filter(wanted).map(|it| it.id));
-        if ids.len() >= count {
-            break ids;
-        }
-        tokio::time::sleep(POLL).await;
-    };
-    let followers = soon(all(&|status| matches!(status.phase, LedgerPhase::Following { .. }), 2)).await;
-    let [absent, slow] = [0, 1].map(|index| files.coordinator(followers[index]).with_extension(""));
-    set_fault(&absent, Some(Fault::Hang));
-    soon(client.cancel(ledger::SweepId(1))).await.unwrap_err();
-    soon(all(&|status| status.retired == Some(followers[0]), 2)).await;
-    set_fault(&slow, Some(Fault::Dawdle));
-
-    set_fault(&absent, None);
-
-    soon(all(&|status| status.retired.is_none(), 3)).await;
-    set_fault(&slow, None);
 }
 
 const POLL: Duration = Duration::from_millis(5);
@@ -691,16 +645,11 @@ async fn a_slow_disk_takes_a_snapshot_before_it_rejoins() {
 }
 
 async fn assert_hang_is_noticed(reason: Reason) {
-    let mut cluster = LeftBehind::new(reason, &Fault::Hang).await;
+    let cluster = LeftBehind::new(reason, &Fault::Hang).await;
     let hung = cluster.follower;
     let says_so = || matches!(cluster.phase(hung), LedgerPhase::DiskFailed { .. });
     cluster.until("the end of any earlier hang", || !says_so()).await;
     cluster.until("it to say so", says_so).await;
-    let others = || cluster.ledgers.iter().filter(|(id, _)| **id != hung).map(|(_, (it, _))| it.status());
-    cluster.until("its retirement", || others().all(|status| status.retired == Some(hung))).await;
-    let restarted = others().find(|it| !matches!(it.phase, LedgerPhase::Following { .. })).unwrap().id;
-    cluster.stop(restarted).await;
-    cluster.start(restarted);
     cluster.write(Vec::new()).await;
 
     set_fault(&cluster.data(), None);
@@ -708,11 +657,11 @@ async fn assert_hang_is_noticed(reason: Reason) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_disk_that_hangs_in_a_snapshot_from_the_leader_says_so_and_is_retired() {
+async fn a_disk_that_hangs_in_a_snapshot_from_the_leader_says_so() {
     assert_hang_is_noticed(Reason::Lag).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_disk_that_hangs_in_a_snapshot_before_it_rejoins_says_so_and_is_retired() {
+async fn a_disk_that_hangs_in_a_snapshot_before_it_rejoins_says_so() {
     assert_hang_is_noticed(Reason::Restart).await;
 }

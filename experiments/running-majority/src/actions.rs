@@ -2,7 +2,7 @@
 
 use crate::machines::{On, Skew};
 use crate::messages::{Call, Message};
-use crate::options::{Options, Part, Returns};
+use crate::options::{Evidence, Options, Part, Returns};
 use crate::world::{Ballot, Id, Kind, Role, Slot, Violation, World};
 
 /// What becomes of a call.
@@ -33,7 +33,10 @@ pub enum Action {
     },
     /// A process resumes without asking anyone.
     Resume(Slot),
+    Read(Slot),
     BackUp(Slot),
+    /// A process that has just started has a file that leads to the replaced machines.
+    StaleFile(Slot),
     Crash(Slot, On, Skew),
     Reboot(Slot, On, Skew),
     Replace {
@@ -59,6 +62,11 @@ impl World {
                 self.faults(slot, o, out);
             }
             let own = self.machine(slot);
+            let has_just_started = matches!(own.role, Role::Asking | Role::Rejoining) && own.counted == 0;
+            let stale = self.machines.iter().filter(|it| it.is_stale).count();
+            if slot < o.voters && has_just_started && !own.is_stale && stale < o.stale_files {
+                out.push(Action::StaleFile(slot));
+            }
             if slot >= o.voters
                 && o.returns != Returns::Nothing
                 && (!own.lives_on || o.returns == Returns::Living)
@@ -86,9 +94,17 @@ impl World {
             out.extend(ballots.map(|ballot| Action::Campaign(from, ballot)));
         }
         if own.role == Role::Leader && self.entries < o.entries {
-            out.extend(
-                self.changes(from, o).into_iter().chain([Kind::Verdict]).map(|it| Action::Propose(from, it)),
-            );
+            let write = match o.evidence {
+                Some(Evidence::Log) if own.marker == 0 => Some(Kind::Marker),
+                Some(Evidence::Log) if own.committed < own.marker => None,
+                _ => Some(Kind::Verdict),
+            };
+            out.extend(self.changes(from, o).into_iter().chain(write).map(|it| Action::Propose(from, it)));
+        }
+        // Only answers to later requests confirm a read.
+        let is_earlier = |it: &Message| it.call == Call::Append && (it.to == from || it.sender == Some(from));
+        if o.reads && own.role == Role::Leader && !self.held.iter().flatten().any(is_earlier) {
+            out.push(Action::Read(from));
         }
         if own.role == Role::Resuming && !o.has(Part::Witnesses) && from < o.voters {
             out.push(Action::Resume(from));
@@ -96,13 +112,14 @@ impl World {
         // Raft's connections may lead to replaced machines. A process that starts has only the addresses.
         for to in self.slots().filter(|&to| self.machine(to).owner != own.owner) {
             let peer = self.machine(to);
+            let is_at_its_address = to == self.at_address(from, peer.owner, o);
             let of_raft = match own.role {
                 _ if !votes(peer.owner) || !peer.runs() && o.late == 0 => None,
                 Role::Candidate => Some(Call::Vote),
                 Role::Leader => Some(Call::Append),
                 _ => None,
             };
-            for call in own.calls_to_start(peer.owner, o).filter(|_| to < o.voters).chain(of_raft) {
+            for call in own.calls_to_start(peer.owner, o).filter(|_| is_at_its_address).chain(of_raft) {
                 let may_tear = o.mark && peer.runs() && self.restarts < o.restarts;
                 let fates = [
                     (Fate::Prompt, true),
@@ -161,7 +178,9 @@ impl World {
     pub fn apply(&mut self, action: Action, o: &Options) -> Result<(), Violation> {
         match action {
             Action::Campaign(slot, ballot) => self.campaign(slot, ballot),
-            Action::Propose(slot, kind) => self.propose(slot, kind),
+            Action::Propose(slot, kind) => self.propose(slot, kind, o),
+            Action::Read(slot) => self.at(slot).read = Some((self.saved.len(), 0)),
+            Action::StaleFile(slot) => self.at(slot).is_stale = true,
             Action::Call { call, from, to, fate } => self.send(self.request(call, from, to), fate, o)?,
             Action::Deliver { held, fate } => {
                 self.send(self.held[usize::from(held)].expect("it was offered"), fate, o)?

@@ -2,7 +2,7 @@
 
 use crate::options::{Options, Part};
 use crate::rejoin::covers;
-use crate::world::{Disk, Id, Machine, Role, Slot, World};
+use crate::world::{Disk, Id, Known, Machine, PLACES, Rank, Role, Slot, World};
 
 /// The disk on which a process starts.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -57,25 +57,44 @@ impl World {
         self.end_calls(slot);
         let owner = self.machine(slot).owner;
         let index = usize::from(owner);
-        self.at(slot).disk = disk;
+        (self.at(slot).disk, self.at(slot).is_stale) = (disk, false);
         if let Some(mark) = mark.filter(|&mark| covers(disk, mark, owner, o)) {
             let (owed, own) = (self.relied_on[index], self.at(slot));
             own.take_role(Role::Resuming);
             (own.mark, own.owed) = (mark, owed);
             return;
         }
+        if o.asking {
+            self.at(slot).take_role(Role::Asking);
+            self.at(slot).skew = skew;
+        } else {
+            self.take_rank(slot, 0, skew);
+        }
+    }
+
+    /// Begins a rejoin, with a rank above the one that it has `heard` of and the one on its disk.
+    pub fn take_rank(&mut self, slot: Slot, heard: Rank, skew: Skew) {
+        let Machine { owner, disk, place, .. } = *self.machine(slot);
+        let index = usize::from(owner);
+        self.end_calls(slot);
         self.latest[index] += 1;
-        let number = (self.latest[index] - skew).max(disk.known[index] + 1);
-        self.for_each_disk(|it| it.known[index] += u8::from(it.known[index] >= number));
+        let number = (self.latest[index] - skew).max(disk.known[index].max(heard) / PLACES + 1);
+        let make_room = |rank: &mut Rank| *rank += PLACES * u8::from(*rank / PLACES >= number);
+        self.for_each_known(|known| make_room(&mut known[index]));
+        for machine in self.machines.iter_mut().filter(|it| it.owner == owner) {
+            [&mut machine.disk.ran_as, &mut machine.heard].into_iter().for_each(make_room);
+        }
+        self.backup.iter_mut().filter(|it| it.0 == owner).for_each(|(_, disk)| make_room(&mut disk.ran_as));
         let (owed, own) = (self.saved.len(), self.at(slot));
         own.take_role(Role::Rejoining);
-        (own.disk.known[index], own.owed) = (number, owed);
+        (own.disk.known[index], own.owed) = (number * PLACES + place, owed);
     }
 
     /// A process starts on a fresh machine, which takes over the address.
     pub fn replace(&mut self, id: Id, on: On, lives: bool, skew: Skew, o: &Options) {
         let (spare, disk) = (self.slots().count() as Slot, self.disk(id, on).expect("it was offered"));
-        *self.at(spare) = Machine { owner: id, role: Role::Fenced, ..Machine::default() };
+        let place = if o.asking { spare + 1 - o.voters } else { 0 };
+        *self.at(spare) = Machine { owner: id, place, role: Role::Fenced, ..Machine::default() };
         self.give_address_to(spare, lives, o);
         self.start(id, disk, None, skew, o);
     }
@@ -94,6 +113,11 @@ impl World {
             self.restart(spare, On::Same, false, 0, o);
         }
         (self.at(id).lives_on, self.at(spare).lives_on) = (lives, false);
+        let is_superseded = !self.machine(spare).runs()
+            || self.machine(spare).incarnation() / PLACES < self.latest[usize::from(id)];
+        self.at(spare).has_returned =
+            o.stale_files > 0 && self.machine(spare).disk.ran_as != 0 && is_superseded;
+        self.at(id).has_returned = false;
         self.machines.swap(id.into(), spare.into());
         let swap = |slot: &mut Slot| {
             *slot = if *slot == id {
@@ -109,9 +133,10 @@ impl World {
         }
     }
 
-    pub fn for_each_disk(&mut self, change: impl FnMut(&mut Disk)) {
-        let machines = self.machines.iter_mut().flat_map(|it| [&mut it.disk, &mut it.mark]);
-        let held = self.held.iter_mut().flatten().map(|message| &mut message.disk);
-        machines.chain(held).chain(self.backup.iter_mut().map(|(_, disk)| disk)).for_each(change);
+    pub fn for_each_known(&mut self, change: impl FnMut(&mut Known)) {
+        let machines =
+            self.machines.iter_mut().flat_map(|it| [&mut it.disk.known, &mut it.mark.known, &mut it.met]);
+        let held = self.held.iter_mut().flatten().flat_map(|it| [&mut it.disk.known, &mut it.met]);
+        machines.chain(held).chain(self.backup.iter_mut().map(|(_, disk)| &mut disk.known)).for_each(change);
     }
 }

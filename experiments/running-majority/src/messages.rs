@@ -1,12 +1,13 @@
 //! Calls between processes, and the incarnations that every message carries.
 
 use crate::options::{Options, Part};
-use crate::world::{Ballot, Disk, Entry, Id, Log, Role, Slot, Violation, World};
+use crate::world::{Ballot, Disk, Entry, Id, Known, Log, Role, Slot, Violation, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Call {
     Vote,
     Append,
+    Ask,
     Survey,
     SurveyAgain,
     Copy,
@@ -29,6 +30,8 @@ pub struct Message {
     /// Whether its sender runs, or has announced itself to every peer.
     pub is_ready: bool,
     pub vouches: Entry,
+    /// The ranks that its sender met when it rejoined, if it runs.
+    pub met: Known,
 }
 
 impl World {
@@ -36,9 +39,10 @@ impl World {
         let own = self.machine(from);
         let disk = match call {
             Call::Vote | Call::Append => own.disk,
-            _ => Disk { vote: 0, log: Log::default(), ..own.disk },
+            _ => Disk { vote: 0, log: Log::default(), synced: 0, ..own.disk },
         };
-        let (asked_in, runs, is_ready, vouches) = Default::default();
+        let (disk, met, runs) = (Disk { ran_as: 0, ..disk }, own.met, own.runs());
+        let (asked_in, is_ready, vouches) = Default::default();
         Message {
             call,
             is_reply: false,
@@ -50,11 +54,15 @@ impl World {
             runs,
             is_ready,
             vouches,
+            met,
         }
     }
 
     /// Delivers a message, and returns the reply to a request, if there is one and its caller lives.
     pub fn deliver(&mut self, message: &Message, o: &Options) -> Result<Option<Message>, Violation> {
+        if message.call == Call::Ask {
+            return Ok(self.ask(message, o));
+        }
         if !self.accepts(message, o) || !self.learn(message, o) {
             return Ok(None);
         }
@@ -66,10 +74,11 @@ impl World {
             return Ok(None);
         }
         let reply = match message.call {
-            Call::Vote | Call::Append => self.follow(message),
+            Call::Vote | Call::Append => self.follow(message, o),
             _ => self.answer(message, o),
         };
-        if reply.is_some() && message.call == Call::Append && self.would_lose(message.disk) {
+        if reply.is_some() && message.call == Call::Append && self.would_lose(message.disk) && !o.lost_ballot
+        {
             return Err("a leader that lacks a saved entry is followed");
         }
         Ok(reply.zip(message.sender).map(|(reply, to)| Message { to, is_reply: true, ..reply }))
@@ -78,7 +87,7 @@ impl World {
     /// A later incarnation is believed only if it answers at its coordinator's address.
     fn accepts(&self, message: &Message, o: &Options) -> bool {
         let (own, from) = (self.machine(message.to), usize::from(message.from));
-        let is_at_its_address = message.sender == Some(message.from);
+        let is_at_its_address = message.sender == Some(self.at_address(message.to, message.from, o));
         let is_served = message.is_reply
             || match message.call {
                 Call::Vote | Call::Append => own.runs(),
@@ -86,10 +95,20 @@ impl World {
                 Call::Resume => own.runs() || own.role == Role::Resuming,
                 _ => own.runs() || own.role == Role::Rejoining,
             };
+        let is_a_survey = !message.is_reply && matches!(message.call, Call::Survey | Call::SurveyAgain);
+        let is_checked = is_a_survey && o.asking && o.has(Part::CheckingSurveys);
+        let are_strangers = o.acquaintance
+            && own.runs()
+            && message.runs
+            && !World::are_acquainted(
+                (own.owner, own.incarnation(), own.met),
+                (message.from, message.disk.known[from], message.met),
+            );
         is_served
+            && !are_strangers
             && match message.disk.known[from].cmp(&own.disk.known[from]) {
                 std::cmp::Ordering::Less => !o.has(Part::Fencing),
-                std::cmp::Ordering::Equal => true,
+                std::cmp::Ordering::Equal => is_at_its_address || !is_checked,
                 std::cmp::Ordering::Greater => is_at_its_address,
             }
     }
@@ -107,6 +126,8 @@ impl World {
                 return false;
             }
             own.disk.known[index] = message.disk.known[index];
+            own.marker = 0;
+            own.read.take_if(|_| o.has(Part::DroppingReads));
             if own.role == Role::Resuming {
                 own.mark.known[index] = message.disk.known[index];
             }

@@ -20,6 +20,15 @@ pub struct Options {
     /// Begin with the last coordinator retired
     #[arg(long, requires = "retirement")]
     pub retired: bool,
+    /// A process takes a rank only once enough peers reach it at its address, and never on a disk that was left behind
+    #[arg(long)]
+    pub asking: bool,
+    /// Two running processes count each other only if one knew of the other when it rejoined
+    #[arg(long)]
+    pub acquaintance: bool,
+    /// Disks keep evidence of what was saved, and a coordinator stalls if the history that it would follow lacks that
+    #[arg(long, value_enum)]
+    pub evidence: Option<Evidence>,
     /// Parts of the rules to leave out
     #[arg(long, value_delimiter = ',')]
     pub without: Vec<Part>,
@@ -50,6 +59,21 @@ pub struct Options {
     /// A new incarnation's number may have any place above the one on its disk
     #[arg(long)]
     pub wrong_clocks: bool,
+    /// Processes, besides the replaced ones, that may start with a file that leads to the replaced machines
+    #[arg(long, default_value_t = 0)]
+    pub stale_files: usize,
+    /// Begin with a replaced process of coordinator 1 that runs, outranks its successor, and is known to nobody
+    #[arg(long)]
+    pub forgotten_rank: bool,
+    /// Begin with a replaced machine of coordinator 1, which may boot
+    #[arg(long, requires = "asking")]
+    pub left_behind: bool,
+    /// Begin with a copy of coordinator 1's disk that has an entry of a later ballot, which everyone has forgotten
+    #[arg(long, requires = "evidence")]
+    pub lost_ballot: bool,
+    /// A leader may answer a read once a majority has answered it
+    #[arg(long)]
+    pub reads: bool,
     /// Stop where a ballot that every address had forgotten comes back, on a disk or in a campaign. The ledger stalls on
     /// such a fork, by a check that the model leaves out
     #[arg(long)]
@@ -64,6 +88,15 @@ pub struct Options {
     /// Give up after this many millions of states
     #[arg(long, default_value_t = 100)]
     pub millions: usize,
+}
+
+/// What shows, after a power cut, that a disk's entries were saved.
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+pub enum Evidence {
+    /// A leader syncs its state at the first entry that it saves in a ballot
+    State,
+    /// Each entry says how many were committed. A leader first commits a marker, and again whenever a rank has risen
+    Log,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -93,6 +126,16 @@ pub enum Part {
     RestoringVote,
     /// A rejoin copies up to the highest last entry
     Copying,
+    /// A read begins again when a rank rises
+    DroppingReads,
+    /// A survey is answered only if its sender is at its address, even if its rank is known
+    CheckingSurveys,
+    /// A disk that was left behind by a move takes no rank
+    Places,
+    /// The answers on which a rejoin relies name the same ranks
+    Agreement,
+    /// The peers that run count each other
+    AcquaintedPeers,
     /// A resumption needs witnesses. Leaving this out gives the mark as it was first proposed
     Witnesses,
     /// One of them runs

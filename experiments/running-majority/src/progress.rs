@@ -4,7 +4,7 @@ use crate::actions::{Action, Fate};
 use crate::machines::On;
 use crate::messages::Call;
 use crate::options::{Demand, Options, Part};
-use crate::world::{Id, Kind, Role, Set, Violation, World, members};
+use crate::world::{Id, Kind, PLACES, Role, Set, Violation, World, members};
 
 /// Enough to resume, give that up, survey twice, begin again because of another's start, and copy.
 const ROUNDS: usize = 8;
@@ -15,7 +15,7 @@ impl World {
             return Ok(());
         }
         // One for which a later process has been started since counts as replaced.
-        let is_latest = |&id: &Id| self.machine(id).incarnation() == self.latest[usize::from(id)];
+        let is_latest = |&id: &Id| self.machine(id).incarnation() / PLACES == self.latest[usize::from(id)];
         let those = |test: &dyn Fn(&Id) -> bool| (0..o.voters).filter(test).map(|id| 1 << id).sum::<Set>();
         let running = those(&|id| self.machine(*id).runs() && is_latest(id));
         let crashed = those(&|id| self.machine(*id).has_only_crashed && is_latest(id));
@@ -81,7 +81,7 @@ impl World {
         for _ in 0..2 {
             peers(leader).try_for_each(|peer| self.apply(prompt(Call::Vote, leader, peer), o))?;
             if self.machine(leader).role == Role::Leader {
-                self.propose(leader, Kind::Verdict);
+                self.propose(leader, Kind::Verdict, o);
                 peers(leader).try_for_each(|peer| self.apply(prompt(Call::Append, leader, peer), o))?;
                 break;
             }

@@ -1,8 +1,8 @@
 //! Raft, and the retirement of one coordinator of three. An append carries the leader's whole log.
 
 use crate::messages::{Call, Message};
-use crate::options::Options;
-use crate::world::{Ballot, Disk, Kind, Role, Slot, Violation, World, members};
+use crate::options::{Evidence, Options};
+use crate::world::{Ballot, Disk, Kind, Machine, Role, Slot, Violation, World, members};
 
 impl World {
     pub fn campaign(&mut self, slot: Slot, ballot: Ballot) {
@@ -12,11 +12,15 @@ impl World {
         self.ballot_owners[usize::from(ballot)] = Some(own.owner);
     }
 
-    pub fn propose(&mut self, slot: Slot, kind: Kind) {
+    pub fn propose(&mut self, slot: Slot, kind: Kind, o: &Options) {
         self.entries += 1;
         let serial = self.entries;
         self.kinds[usize::from(serial)] = kind;
-        let disk = &mut self.at(slot).disk;
+        if o.evidence == Some(Evidence::Log) {
+            self.claims[usize::from(serial)] = self.machine(slot).committed;
+        }
+        let Machine { disk, marker, .. } = self.at(slot);
+        *marker = if kind == Kind::Marker { disk.log.len() + 1 } else { *marker };
         disk.log.0[usize::from(disk.log.len())] = disk.vote << 4 | serial;
     }
 
@@ -42,9 +46,11 @@ impl World {
     }
 
     /// Answers a candidate or a leader, if it is accepted.
-    pub fn follow(&mut self, request: &Message) -> Option<Message> {
+    pub fn follow(&mut self, request: &Message, o: &Options) -> Option<Message> {
+        let sure = self.evidence(self.machine(request.to).disk);
         let (own, theirs) = (self.at(request.to), request.disk);
         if theirs.vote < own.disk.vote
+            || request.call == Call::Append && o.evidence.is_some() && !theirs.log.holds(sure)
             || request.call == Call::Vote && theirs.log.last() < own.disk.log.last()
         {
             return None;
@@ -72,6 +78,16 @@ impl World {
             (Call::Append, Role::Leader) => {
                 let acked = &mut own.acks[usize::from(reply.from)];
                 *acked = reply.disk.log.len().max(*acked);
+                if let Some((owed, confirmed)) = &mut own.read {
+                    *confirmed |= 1 << reply.from;
+                    let (owed, is_confirmed) = (*owed, confirmed.count_ones() + 1 >= o.majority());
+                    if own.read.take_if(|_| is_confirmed).is_some() {
+                        let log = own.disk.log;
+                        if !log.holds(self.saved.prefix(owed)) {
+                            return Err("a read lacks a saved entry");
+                        }
+                    }
+                }
                 return self.commit(reply.to, o);
             }
             _ => {}
@@ -86,8 +102,20 @@ impl World {
             let holders =
                 Vec::from_iter((0..o.voters).filter(has).filter(|&id| self.is_voter(own.disk.log, id)));
             let log = own.disk.log.prefix(end);
-            if log.last().0 != own.disk.vote || holders.len() < o.majority() as usize || self.saved.holds(log)
-            {
+            if log.last().0 != own.disk.vote || holders.len() < o.majority() as usize {
+                continue;
+            }
+            let is_first = self.saved_in != own.disk.vote;
+            let leader = self.at(slot);
+            match o.evidence {
+                Some(Evidence::State) if is_first => leader.disk.synced = leader.disk.synced.max(end),
+                Some(Evidence::Log) => leader.committed = leader.committed.max(end),
+                _ => {}
+            }
+            // An entry that was proposed before a rank rose is answered only after a later one.
+            let serial = usize::from(log.0[usize::from(end - 1)] & 15);
+            let is_marked = own.marker != 0 && self.claims[serial] >= own.marker;
+            if self.saved.holds(log) || o.evidence == Some(Evidence::Log) && !is_marked {
                 continue;
             }
             if !log.holds(self.saved) {

@@ -45,11 +45,14 @@ impl World {
             let machine = world.at(slot);
             rename(&mut machine.owner);
             reorder(&mut machine.acks);
-            for set in [&mut machine.counted, &mut machine.running, &mut machine.second] {
+            reorder(&mut machine.acquaintances);
+            let sets = [&mut machine.counted, &mut machine.running, &mut machine.second].into_iter();
+            for set in sets.chain(&mut machine.acquaintances).chain(machine.read.as_mut().map(|it| &mut it.1))
+            {
                 *set = members(*set).map(|id| 1 << names[usize::from(id)]).sum::<Set>();
             }
         }
-        world.for_each_disk(|disk| reorder(&mut disk.known));
+        world.for_each_known(reorder);
         [&mut world.latest, &mut world.relied_on].into_iter().for_each(reorder);
         for message in world.held.iter_mut().flatten() {
             message.sender.iter_mut().chain([&mut message.from, &mut message.to]).for_each(rename);

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::bail;
 use seedbed_fleet::client;
-use seedbed_fleet::config::ClientConfig;
+use seedbed_fleet::config::{ClientConfig, CoordinatorConfig};
 use seedbed_fleet::ledger::{self, Restored, SweepState};
 use seedbed_report::{say, shell_word};
 
@@ -23,19 +23,32 @@ pub struct BackupArgs {
     backup: PathBuf,
     #[command(flatten)]
     cluster: ClusterArg,
+    /// Save this data directory of a stopped coordinator instead. FILE is then that coordinator's
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
 }
 
 impl BackupArgs {
     pub async fn execute(self) -> anyhow::Result<ExitCode> {
-        let endpoint = ClientConfig::load_for_operator(&self.cluster.cluster)?;
-        let stop = stop_signal()?;
-        let bytes = tokio::select! {
-            () = stop => bail!("interrupted; no backup was written"),
-            Err(refusal) = async { client::require_accepted(&client::status(&endpoint).await) } => bail!(refusal),
-            bytes = ledger::back_up(&endpoint, &self.backup) => bytes?,
+        let bytes = match self.data.clone() {
+            Some(data) => {
+                let (config, _) = CoordinatorConfig::load(&self.cluster.cluster)?;
+                ledger::back_up_stopped(&CoordinatorConfig { data, ..config }, &self.backup)?
+            }
+            None => self.ask_the_leader().await?,
         };
         say(&format!("Wrote {} ({:.1} MiB).", self.backup.display(), bytes as f64 / f64::from(1 << 20)));
         Ok(ExitCode::SUCCESS)
+    }
+
+    async fn ask_the_leader(&self) -> anyhow::Result<u64> {
+        let endpoint = ClientConfig::load_for_operator(&self.cluster.cluster)?;
+        let stop = stop_signal()?;
+        tokio::select! {
+            () = stop => bail!("interrupted; no backup was written"),
+            Err(refusal) = async { client::require_accepted(&client::status(&endpoint).await) } => bail!(refusal),
+            bytes = ledger::back_up(&endpoint, &self.backup) => bytes,
+        }
     }
 }
 

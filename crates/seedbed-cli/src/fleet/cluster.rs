@@ -147,11 +147,6 @@ impl StatusArgs {
                 json::print(&line)?;
             }
         }
-        if let Some(id) = retired {
-            say(&format!(
-                "Coordinator {id} is retired. Until it is back, restart the others only one at a time."
-            ));
-        }
         accepted?;
         if let (None, Some(id)) = (&leader, hidden_leader) {
             anyhow::bail!(

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use seedbed_fleet::config::CoordinatorConfig;
 use seedbed_fleet::coordinator::Allocator;
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::logging::Logging;
 use super::process::stop_signal;
@@ -40,6 +41,8 @@ impl Args {
         });
         // Each worker holds a connection, and the usual soft limit is 1,024 files.
         rlimit::increase_nofile_limit(u64::MAX)?;
+        // Ending with the terminal that started it would cost a rejoin, and with one peer down, the cluster's service.
+        let _hang_ups_are_ignored = signal(SignalKind::hangup())?;
         seedbed_fleet::coordinator::run(config, endpoint, stop_signal()?).await?;
         Ok(ExitCode::SUCCESS)
     }

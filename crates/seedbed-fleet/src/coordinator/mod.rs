@@ -65,6 +65,12 @@ pub async fn run(
              `max_ended_sweeps` is set"
         );
     }
+    if config.ledger.retire_seconds.is_some() {
+        tracing::warn!(
+            "`retire_seconds` has no effect, so remove it: while one coordinator of three is down, another \
+             that restarts waits for it"
+        );
+    }
     if config.ledger.keep_days == 0 {
         tracing::warn!("`keep_days` is 0, so every sweep is deleted as soon as it has ended");
     }

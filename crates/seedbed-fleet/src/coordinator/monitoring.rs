@@ -41,11 +41,6 @@ pub(super) fn set_gauges(CoordinatorStatus { ledger, load, .. }: &CoordinatorSta
         set("seedbed_workers_draining", load.workers_draining, "Workers that are finishing their last jobs");
         set("seedbed_workers_evicted", load.workers_evicted, "Further workers, whose machines are evicted");
         set(
-            "seedbed_coordinators_retired",
-            ledger.retired.is_some().into(),
-            "Coordinators that have been retired",
-        );
-        set(
             "seedbed_work_left_seconds",
             load.work_left_s,
             "The time of one slot that the open sweeps still need",

@@ -1,6 +1,6 @@
 //! How one coordinator's copy of the ledger is configured.
 
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -29,8 +29,8 @@ pub struct LedgerConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LedgerSettings {
-    // This, `log_kib` and `retire_seconds` trade disk for history, and patience for a quicker restart.
-    // Change them only if the defaults do not suit the disk or the network. The gain was not measured, and no journal
+    // This and `log_kib` trade disk for history.
+    // Change them only if the defaults do not suit the disk. The gain was not measured, and no journal
     // entry has it.
     /// How long to keep an ended sweep, counting only time in which the cluster was up.
     pub keep_days: u32,
@@ -49,8 +49,9 @@ pub struct LedgerSettings {
     // `journal/rejoin-rule.md`.
     /// Lets a blank disk catch up although another is blank too. Saved verdicts may then be lost.
     pub accept_loss: bool,
-    /// How long a coordinator must be silent before it is retired, so that the others can restart without it.
-    pub retire_seconds: NonZeroU32,
+    /// Has no effect. Up to 0.6.0 `cluster init` wrote it into every file.
+    #[serde(skip_serializing)]
+    pub retire_seconds: Option<u32>,
     /// What edits to the file have raised the retention to, since these settings were read. Clones share it.
     #[serde(skip)]
     pub raised: Arc<Mutex<Option<Retention>>>,
@@ -75,13 +76,8 @@ impl LedgerSettings {
             ("max_ended_sweeps", raised.max_ended_sweeps != wanted.max_ended_sweeps),
             ("log_kib", self.log_kib != edited.log_kib),
             ("accept_loss", self.accept_loss != edited.accept_loss),
-            ("retire_seconds", self.retire_seconds != edited.retire_seconds),
         ];
         differences.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect()
-    }
-
-    pub(super) fn retire_after(&self) -> Duration {
-        Duration::from_secs(self.retire_seconds.get().into())
     }
 }
 
@@ -93,7 +89,7 @@ impl Default for LedgerSettings {
             keep_sweeps: None,
             log_kib: 128 << 10,
             accept_loss: false,
-            retire_seconds: NonZeroU32::new(20).expect("it is not zero"),
+            retire_seconds: None,
             raised: Arc::default(),
         }
     }

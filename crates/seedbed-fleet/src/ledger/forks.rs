@@ -11,7 +11,7 @@ use openraft::LogIdOptionExt;
 
 use super::history::Lineage;
 use super::machine::view::LedgerView;
-use super::raft_types::{AppendRequest, Ballot, LogId, MESSAGE_BYTES, position_of};
+use super::raft_types::{AppendRequest, Ballot, LogId, MESSAGE_BYTES, position_of, saved_before};
 use super::ranks::Rank;
 use super::store::{StateStore, Store};
 use super::store_error::StoreError;
@@ -72,7 +72,7 @@ enum Comparison {
     /// Such a leader may lack anything, and Raft refuses it.
     Deposed,
     HasAll,
-    /// It lacks writes that were not applied here, and Raft will remove them.
+    /// It lacks writes that are not known to be saved, and Raft will remove them.
     LacksUnsaved,
     Forked,
 }
@@ -93,20 +93,22 @@ fn compare(
     if !lineage.includes(LedgerView::new(state.rows()).position()?) {
         return Ok(Comparison::Forked);
     }
-    let mut next = state.meta()?.last_log_id.next_index();
+    let (mut next, mut lacked) = (state.meta()?.last_log_id.next_index(), None);
     while let entries @ [.., last] = &log.entries(next..u64::MAX, MESSAGE_BYTES)?[..] {
-        if let Some(lacked) = entries.iter().filter_map(position_of).find(|&write| !lineage.includes(write)) {
-            // Raft would keep that write, if it or a later entry has the same id as one of the leader's.
-            for &id in named.iter().filter(|id| id.index >= lacked.index) {
-                if log.holds(Some(id))? {
-                    return Ok(Comparison::Forked);
-                }
-            }
-            return Ok(Comparison::LacksUnsaved);
+        if entries.iter().filter_map(saved_before).any(|saved| !lineage.includes(saved)) {
+            return Ok(Comparison::Forked);
         }
+        lacked = lacked.or(entries.iter().filter_map(position_of).find(|&write| !lineage.includes(write)));
         next = last.log_id.index + 1;
     }
-    Ok(Comparison::HasAll)
+    let Some(lacked) = lacked else { return Ok(Comparison::HasAll) };
+    // Raft would keep that write, if it or a later entry has the same id as one of the leader's.
+    for &id in named.iter().filter(|id| id.index >= lacked.index) {
+        if log.holds(Some(id))? {
+            return Ok(Comparison::Forked);
+        }
+    }
+    Ok(Comparison::LacksUnsaved)
 }
 
 /// Whether each of two states has applied a write that the other lacks.

@@ -288,8 +288,7 @@ impl Ledger {
             status.term = metrics.current_term;
             status.applied = metrics.last_applied.next_index();
             status.purged = metrics.purged.next_index();
-            status.retired =
-                Roster::of_stored(&metrics.membership_config).absentee_to_report(metrics.last_applied);
+            status.retired = Roster::of_stored(&metrics.membership_config).voters.absentee();
         }
         status
     }
@@ -298,10 +297,17 @@ impl Ledger {
     async fn confirm_leadership(&self) -> Result<Arc<Incarnation>, LedgerError> {
         let incarnation = self.incarnation()?;
         while_leading(&self.0, &incarnation, async |raft| {
+            self.0.comparisons.tried.wait().await;
             let limit = stretched(ELECTION_MS_MAX, self.0.peers.round_trip()) + self.0.peers.slack();
-            raft.ensure_linearizable(LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit))
-                .await
-                .ok()
+            loop {
+                let known = self.0.peers.known();
+                let option = LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit);
+                raft.ensure_linearizable(option).await.ok()?;
+                // Otherwise the majority that has answered may include a process that has been replaced.
+                if self.0.peers.known() == known {
+                    break Some(());
+                }
+            }
         })
         .await?;
         Ok(incarnation)
@@ -315,6 +321,11 @@ impl Ledger {
     #[cfg(test)]
     pub(super) fn peers(&self) -> Arc<super::peers::Peers> {
         self.0.peers.clone()
+    }
+
+    #[cfg(test)]
+    pub(super) fn led_at(&self) -> Option<tokio::time::Instant> {
+        *self.incarnation().ok()?.led_at.lock().unwrap()
     }
 
     #[cfg(test)]

@@ -14,8 +14,8 @@ use crate::ledger::raft_types::LogId;
 /// A summary of the writes on one disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HistorySummary {
-    /// The latest write that it has applied, and so knows to be committed.
-    pub applied: Position,
+    /// The latest write that it knows to be committed: it has applied it, or has a later one that [says so](super::writes).
+    pub saved: Position,
     /// The start of each unbroken run of one incarnation's writes, in order. A run of other entries has incarnation 0.
     starts: Vec<Position>,
     last_index: u64,

@@ -11,10 +11,10 @@ use super::forks::LeaderCheck;
 use super::peers::Peers;
 use super::raft::Raft;
 use super::raft_types::Ballot;
-use super::roster::Roster;
 use super::store::Store;
 use super::store_error::StoreError;
 use super::survey::DiskSurvey;
+use super::writes::Marker;
 
 /// An open store, and the Raft instance that runs on it. Every holder must drop this once `ended` is cancelled, so
 /// that the store can close, or Raft start again.
@@ -22,10 +22,6 @@ pub struct Incarnation {
     pub store: Arc<Store>,
     /// Set once the coordinator has rejoined.
     pub raft: SetOnce<Raft>,
-    /// The retirement for which a witness vouched when this incarnation rejoined. It is therefore committed.
-    pub vouched: OnceLock<Roster>,
-    /// The roster with which this incarnation rejoined, if two disks were blank. It never vouches for that one.
-    pub doubted: OnceLock<Roster>,
     /// The vote with which it rejoined. That may have gone to another process of the same coordinator, so it is not
     /// granted again: one ballot would elect both.
     pub spent_ballot: OnceLock<Ballot>,
@@ -35,20 +31,21 @@ pub struct Incarnation {
     pub stuck_since: Mutex<Option<Instant>>,
     pub echoes: Echoes,
     pub leader_check: LeaderCheck,
-    /// Drawn at random, and stored with each of this incarnation's writes; see [`Position`](super::Position).
+    /// The latest that it has saved as a leader.
+    pub marker: tokio::sync::Mutex<Option<Marker>>,
+    /// Drawn at random. The [positions](super::Position) of its writes follow from it.
     pub id: u64,
     pub ended: CancellationToken,
 }
 
 impl Incarnation {
     pub fn new(store: Arc<Store>) -> Incarnation {
-        let (raft, vouched, doubted, spent_ballot, led_at, stuck_since, echoes, leader_check, ended) =
+        let (raft, marker, spent_ballot, led_at, stuck_since, echoes, leader_check, ended) =
             Default::default();
         Incarnation {
             store,
             raft,
-            vouched,
-            doubted,
+            marker,
             spent_ballot,
             led_at,
             stuck_since,
@@ -61,8 +58,7 @@ impl Incarnation {
 
     /// The same incarnation, for another Raft instance. Its store has stayed open, so it has forgotten no vote and no entry.
     pub fn continued(&self) -> Incarnation {
-        let (vouched, doubted) = (self.vouched.clone(), self.doubted.clone());
-        Incarnation { id: self.id, vouched, doubted, ..Incarnation::new(self.store.clone()) }
+        Incarnation { id: self.id, ..Incarnation::new(self.store.clone()) }
     }
 
     pub fn disk_hangs(&self) -> bool {
@@ -72,15 +68,10 @@ impl Incarnation {
     /// What a survey learns about this disk.
     pub async fn survey(&self, peers: &Peers) -> Result<DiskSurvey, StoreError> {
         // These are read before the disk, which may be an old copy until the coordinator has rejoined.
-        let rank = peers.rank_of(peers.own_id);
         let (runs, has_surveyed_everyone) = (self.raft.initialized(), peers.unsurveyed().is_empty());
-        let (vouched, doubted) = (self.vouched.get().copied(), self.doubted.get().copied());
-        let survey = move |store: &Store| {
-            let (report, history) = store.survey()?;
-            let is_committed = vouched == Some(report.roster) || store.applied_roster()? == report.roster;
-            let vouches = runs && is_committed && doubted != Some(report.roster);
-            Ok(DiskSurvey { rank, report, history, runs, vouches, has_surveyed_everyone })
-        };
-        self.store.run(survey).await
+        let credentials = peers.credentials();
+        peers.until_ranks_are_stored().await;
+        let (report, history) = self.store.run(Store::survey).await?;
+        Ok(DiskSurvey { credentials, report, history, runs, has_surveyed_everyone })
     }
 }

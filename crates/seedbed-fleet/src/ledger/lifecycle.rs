@@ -22,7 +22,7 @@ use super::replica::Replica;
 use super::stalls::{self, Hangs, QuorumWatch};
 use super::status::hanging;
 use super::store::{self, Store};
-use super::{LedgerPhase, StopReason, StoreError, retirement, upkeep};
+use super::{LedgerPhase, Position, StopReason, StoreError, copies, roll_call, upkeep};
 use crate::wire::ClusterIdentity;
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
@@ -138,10 +138,10 @@ impl Replica {
     }
 
     async fn run_incarnation(&self, store: Arc<Store>) -> IncarnationEnd {
-        let ending = tokio::select! {
+        let mut ending = tokio::select! {
             biased;
             () = self.shut_down.cancelled() => IncarnationEnd::Stopped(StopReason::ShutDown),
-            by = self.peers.fenced() => IncarnationEnd::Stopped(StopReason::Fenced { by }),
+            by = self.peers.fenced() => IncarnationEnd::Stopped(StopReason::Fenced { by, only_copy: None }),
             error = store.failure.wait() => IncarnationEnd::Store(error.clone()),
             () = self.peers.doubted() => IncarnationEnd::Doubt,
             error = upkeep::watch_files(&store) => IncarnationEnd::Store(error),
@@ -157,7 +157,16 @@ impl Replica {
         store.closing.cancel();
         self.stop_serving().await;
         self.peers.unsettle();
+        if let IncarnationEnd::Stopped(StopReason::Fenced { only_copy, .. }) = &mut ending {
+            *only_copy = self.may_have_the_only_copy(&store).await.then(|| self.config.data.clone());
+        }
         ending
+    }
+
+    /// Replaced processes that are a majority cannot know it, and save what their successors lack.
+    async fn may_have_the_only_copy(&self, store: &Arc<Store>) -> bool {
+        let Ok((_, history)) = store.run(Store::survey).await else { return true };
+        history.saved != Position::default() && !self.peers.does_any_include(history.saved).await
     }
 
     /// Answers nobody any more, and stops Raft. If this is cut short, calling it again finishes it.
@@ -172,15 +181,14 @@ impl Replica {
     }
 
     /// Raft's timeouts are fixed when it starts, so it starts again whenever they no longer suit. So does a leader that
-    /// steps down, or that has counted a promise which has lapsed.
+    /// steps down, or that has counted a promise which has lapsed, and any that takes a peer's state.
     async fn rejoin_and_serve(&self, store: &Arc<Store>) -> Result<Infallible, StoreError> {
         let mut incarnation = Arc::new(Incarnation::new(store.clone()));
         let rejoin = async {
-            self.peers.renew_rank(|waiting_for| self.set_phase(LedgerPhase::Surveying { waiting_for })).await;
+            let (accept_loss, set_phase) = (self.config.settings.accept_loss, |phase| self.set_phase(phase));
+            self.peers.renew_rank(accept_loss, &set_phase).await;
             *self.incarnation.lock().unwrap() = Some(incarnation.clone());
-            let accept_loss = self.config.settings.accept_loss;
-            rejoin(&incarnation, &self.peers, &self.latest_copy, accept_loss, &|phase| self.set_phase(phase))
-                .await;
+            rejoin(&incarnation, &self.peers, &self.latest_copy, accept_loss, &set_phase).await;
             self.peers.time_the_peers().await.map_or(Duration::ZERO, |trips| trips.furthest)
         };
         self.peers.set_round_trip(self.showing_hangs(store, rejoin).await);
@@ -189,6 +197,7 @@ impl Replica {
             let (in_use, promises) = (TaskTracker::new(), Arc::default());
             let start = self.start_raft(&incarnation, &backoff, &promises, in_use.token());
             let raft = self.showing_hangs(store, start).await?;
+            let mut fuller = None;
             backoff = tokio::select! {
                 error = self.serve(&incarnation, raft, &backoff) => return Err(error),
                 round_trip = distance.until_unsuited(&self.peers) => {
@@ -200,9 +209,13 @@ impl Replica {
                     tracing::warn!("a peer has rejoined before its vote or acknowledgement was used; standing for election again");
                     Arc::default()
                 }
-                () = retirement::call_the_roll(self, &incarnation, raft) => {
+                () = roll_call::call_the_roll(self, &incarnation, raft) => {
                     tracing::warn!("no majority can call this leader, so it steps down; check its address and firewall");
                     ElectionBackoff::making_way(self.peers.round_trip()).into()
+                }
+                state = copies::until_one_is_fuller(self, store) => {
+                    fuller = Some(state);
+                    Arc::default()
                 }
                 () = upkeep::watch_links(self, &incarnation) => {
                     tracing::warn!("this leader can exchange large messages with no majority, so it steps down; check its links' MTU");
@@ -215,6 +228,9 @@ impl Replica {
             in_use.close();
             // No survey is answered while a request that was cut short may still change the disk.
             self.showing_hangs(store, in_use.wait()).await;
+            if let Some(state) = fuller {
+                self.showing_hangs(store, store.run(|store| copies::install(store, state))).await?;
+            }
             // Raft may have stopped between installing a snapshot and purging the log.
             self.showing_hangs(store, store.run(|store| store.log.continue_from(store.applied()?))).await?;
             *self.incarnation.lock().unwrap() = Some(incarnation.clone());
@@ -357,9 +373,7 @@ impl Replica {
         }
         self.leadership.send_replace(phase.leadership());
         if let LedgerPhase::Leading { .. } = phase {
-            // A new leader writes at once, and garbage collection serves as that write. If the cluster has lost
-            // history, a term's number may have been used before, and only the incarnation id in a write tells the
-            // two terms apart.
+            // A new leader writes at once, so that a disk which returns from a lost history is soon found out.
             self.garbage_due.notify_one();
         }
         self.phase.send_replace(phase);

@@ -19,9 +19,11 @@
 //! | `peers`, `snapshot` | Calls to other coordinators |
 //! | `stalls` | Warnings about a slow disk, processor or quorum |
 //! | `raft` | The storage and network that openraft needs |
+//! | `writes` | Writing so that a disk from a lost history cannot undo what is saved |
 //! | `incarnation`, `replica` | What a running coordinator keeps in memory |
 //! | `rejoin` | Catching up before voting, so that an empty or old disk is harmless |
-//! | `retirement` | Leaving a dead one of three out, so that the others can restart without it |
+//! | `roll_call` | Asking the peers how they are, and making way for a better leader |
+//! | `copies` | Mending a state that differs from a peer's |
 //! | `serve` | Answers to other coordinators |
 //! | `upkeep`, `lifecycle` | Periodic maintenance, starting, and recovering from disk failures |
 //! | `backup` | Saving the state in a file, and founding a new cluster on it |
@@ -31,6 +33,7 @@ mod backup;
 mod backup_offer;
 mod command;
 pub(crate) mod config;
+mod copies;
 pub(crate) mod disk_space;
 mod distance;
 mod echoes;
@@ -48,7 +51,7 @@ mod ranks;
 pub(crate) mod record;
 mod rejoin;
 mod replica;
-mod retirement;
+mod roll_call;
 mod roster;
 mod serve;
 #[cfg(test)]
@@ -65,8 +68,9 @@ mod survey;
 pub(crate) mod tests;
 mod upkeep;
 mod uploads;
+mod writes;
 
-pub use backup::{Restored, back_up, restore};
+pub use backup::{Restored, back_up, back_up_stopped, restore};
 pub use command::{
     CHUNK_BYTES, Command, CommandEffect, CommandResult, FILE_BYTES_MAX, INLINE_BYTES_MAX, Refusal,
     WRITE_BYTES_MAX,

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use openraft::{EmptyNode, EntryPayload};
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use super::command::CommandResult;
 use super::record::Position;
 use super::roster::Voters;
-use super::stored::commands_size;
 use super::stored::storable::Storable;
+use super::stored::{commands_size, split_saved};
 
 /// About how much of the log travels in one message.
 pub const MESSAGE_BYTES: usize = 2 << 20;
@@ -60,6 +61,18 @@ pub fn founding_entry(coordinators: usize) -> RaftEntry {
 pub fn position_of(entry: &RaftEntry) -> Option<Position> {
     let EntryPayload::Normal(proposal) = &entry.payload else { return None };
     Some(Position { index: entry.log_id.index, incarnation: proposal.incarnation })
+}
+
+/// An earlier write that this one's leader knew to be committed.
+pub fn saved_before(entry: &RaftEntry) -> Option<Position> {
+    let EntryPayload::Normal(proposal) = &entry.payload else { return None };
+    split_saved(&proposal.commands).0
+}
+
+/// What the positions have in common of the writes that an incarnation makes in one ballot. It may lead again, and
+/// then write other entries at the same indexes.
+pub fn writer_id(incarnation: u64, ballot: Ballot) -> u64 {
+    XxHash3_64::oneshot_with_seed(incarnation, &ballot.term.to_le_bytes()).max(1)
 }
 
 /// Roughly what an entry would take if it were not compressed, which also measures the work of applying it.

@@ -472,8 +472,8 @@ pub struct Pending {
 pub struct Position {
     /// The write's place in the replicated log. The default, 0, is in every history.
     pub(super) index: u64,
-    /// The random id of the incarnation that proposed the write. A coordinator draws a new one whenever it opens
-    /// its disk.
+    /// The random id of the incarnation that proposed the write. A coordinator has a new one whenever it opens
+    /// its disk or wins an election.
     #[serde(rename = "tenure")]
     pub(super) incarnation: u64,
 }

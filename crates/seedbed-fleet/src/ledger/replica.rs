@@ -2,20 +2,19 @@
 
 use std::sync::{Arc, Mutex};
 
-use openraft::async_runtime::WatchReceiver;
-use openraft::errors::{ClientWriteError, ForwardReason, RaftError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::command::{Command, CommandResult, Refusal, WRITE_BYTES_MAX};
 use super::config::LedgerConfig;
+use super::copies::Comparisons;
 use super::disk_space::DiskSpace;
 use super::fit::LatestCopy;
 use super::incarnation::Incarnation;
 use super::peers::Peers;
 use super::raft::Raft;
-use super::raft_types::Proposal;
+use super::ranks::Place;
 use super::record::Position;
 use super::status::{Leadership, LedgerPhase};
 use super::store::Store;
@@ -23,6 +22,7 @@ use super::stored::commands_size;
 use super::stored::storable::Storable;
 use super::survey::{Attendance, Withheld};
 use super::uploads::Uploads;
+use super::writes::Writer;
 use crate::wire::Endpoint;
 
 /// One coordinator's copy of the ledger.
@@ -36,6 +36,7 @@ pub struct Replica {
     pub garbage_due: Notify,
     pub uploads: Uploads,
     pub latest_copy: LatestCopy,
+    pub comparisons: Comparisons,
     /// Bounds the bytes proposed and not yet applied, so that no sync is long enough to cause an election.
     pub bytes_in_flight: Semaphore,
     pub shut_down: CancellationToken,
@@ -45,7 +46,7 @@ pub struct Replica {
 impl Replica {
     pub fn new(config: LedgerConfig, endpoint: Endpoint) -> Replica {
         Replica {
-            peers: Arc::new(Peers::new(config.id, endpoint)),
+            peers: Arc::new(Peers::new(config.id, Place::of(config.id, &config.data), endpoint)),
             config,
             phase: watch::Sender::new(LedgerPhase::Opening),
             leadership: watch::Sender::new(LedgerPhase::Opening.leadership()),
@@ -53,6 +54,7 @@ impl Replica {
             garbage_due: Notify::new(),
             uploads: Uploads::default(),
             latest_copy: LatestCopy::default(),
+            comparisons: Comparisons::default(),
             bytes_in_flight: Semaphore::new(WRITE_BYTES_MAX),
             shut_down: CancellationToken::new(),
             incarnation: Mutex::new(None),
@@ -68,11 +70,8 @@ impl Replica {
         let withheld = self.withheld().await;
         let is_following = matches!(*self.phase.borrow(), LedgerPhase::Following { .. });
         Attendance {
-            silent: self.peers.silent_for(self.config.settings.retire_after()),
             unreached: self.peers.unreached(),
-            known: self.peers.known(),
             is_copying: matches!(*self.phase.borrow(), LedgerPhase::Copying { .. }),
-            is_full: matches!(*self.phase.borrow(), LedgerPhase::DiskFailed { .. }),
             withheld,
             revoked: self.peers.endpoint.revoked(),
             revocations: self.peers.endpoint.revocations(),
@@ -136,27 +135,12 @@ pub(super) async fn propose(
     if bytes > WRITE_BYTES_MAX {
         return Err(Refusal::TooLarge { what: "one write".into(), limit: WRITE_BYTES_MAX as u64 }.into());
     }
-    let written = while_leading(replica, incarnation, async |raft| {
+    let write = async |raft: &Raft| {
         let _room = replica.bytes_in_flight.acquire_many(bytes as u32).await;
-        let (proposal, mut metrics) = (Proposal { incarnation: incarnation.id, commands }, raft.metrics());
-        loop {
-            let answered_at = metrics.borrow_watched().last_quorum_acked;
-            match raft.client_write(proposal.clone()).await {
-                // Raft takes no write unless a majority has answered just now, and a slow disk answers nothing during a
-                // sync. All who wait try again at the next answer, so that they share the next sync.
-                Err(RaftError::APIError(ClientWriteError::ForwardToLeader(refusal)))
-                    if refusal.reason == ForwardReason::LeaseExpired =>
-                {
-                    while metrics.borrow_watched().last_quorum_acked == answered_at {
-                        metrics.changed().await.ok()?;
-                    }
-                }
-                written => break written.ok(),
-            }
-        }
-    });
-    let written = written.await?;
-    Ok((written.data, Position { index: written.log_id.index, incarnation: incarnation.id }))
+        let writer = Writer::new(raft, incarnation.id);
+        writer.save(&commands, &incarnation.marker, &replica.peers).await
+    };
+    while_leading(replica, incarnation, write).await
 }
 
 /// Does `work`, unless this coordinator does not lead or stops leading first: without a quorum, Raft would

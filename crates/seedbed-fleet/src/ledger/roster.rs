@@ -1,6 +1,6 @@
 //! Which coordinators vote, according to one log.
 //!
-//! At most one coordinator is ever left out. A quorum is therefore always two of three or three of five, so any two
+//! Up to 0.6.0 a leader could leave one coordinator out, so a log may still say so. A quorum is therefore always two of three or three of five, so any two
 //! quorums overlap and a verdict never has fewer copies.
 
 use std::collections::BTreeSet;
@@ -19,9 +19,9 @@ type Membership = openraft::Membership<CoordinatorId, EmptyNode>;
 pub enum Voters {
     #[default]
     Everyone,
-    /// All but this coordinator, which the others may skip when they rejoin.
+    /// All but this coordinator, which is sent nothing.
     Retired(CoordinatorId),
-    /// All but this coordinator, which is about to be promoted and so may no longer be skipped.
+    /// All but this coordinator, which is about to be promoted.
     Recalled(CoordinatorId),
 }
 
@@ -82,18 +82,6 @@ impl Roster {
     pub fn of_stored(stored: &StoredMembership) -> Roster {
         Roster { entry: *stored.log_id(), voters: Voters::of(stored.membership()) }
     }
-
-    /// The coordinator that an operator is told is retired, given the last entry that is `applied`. The operator may then
-    /// restart another, so a retirement counts only once that one is sure to find it.
-    pub fn absentee_to_report(self, applied: Option<LogId>) -> Option<CoordinatorId> {
-        self.voters.absentee().filter(|_| self.retired().is_none() || self.entry <= applied)
-    }
-
-    /// The coordinator that this roster retires.
-    pub fn retired(self) -> Option<CoordinatorId> {
-        let Voters::Retired(id) = self.voters else { return None };
-        Some(id)
-    }
 }
 
 #[test]
@@ -105,12 +93,4 @@ fn every_set_of_voters_survives_the_trip_through_raft() {
             assert_eq!((Voters::of(&membership), cluster_size(&membership)), (voters, size));
         }
     }
-}
-
-#[test]
-fn a_retirement_is_not_reported_while_it_is_only_proposed() {
-    let at = |index| Some(LogId::new(super::raft_types::Ballot { term: 1, node_id: 1 }, index));
-    let reported = |voters, applied| Roster { entry: at(7), voters }.absentee_to_report(at(applied));
-    assert_eq!([6, 7].map(|applied| reported(Voters::Retired(3), applied)), [None, Some(3)]);
-    assert_eq!(reported(Voters::Recalled(3), 6), Some(3));
 }

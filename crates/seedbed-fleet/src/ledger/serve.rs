@@ -12,6 +12,7 @@ use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use tokio::time::{Instant, timeout};
 
+use super::copies::{Inventory, until_applied};
 use super::fit::{CopyRoom, FollowerRoom, room_for_a_backlog};
 use super::forks::{Finding, named_entries};
 use super::history::contradicts;
@@ -39,15 +40,23 @@ pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connectio
     loop {
         let request: Stamped<PeerRequest> = caller.connection.recv_acknowledging(IDLE_LIMIT).await?;
         replica.peers.endpoint.require_valid_coordinator(caller.connection.receiver.peer_key)?;
-        let (peers, rank) = (&replica.peers, request.known.of(from));
+        let (peers, rank) = (&replica.peers, request.credentials.known.of(from));
+        let refusal = |admission| match admission {
+            Admission::Granted => None,
+            Admission::Outranked => Some(PeerReply::Refused),
+            Admission::Elsewhere => Some(peers.refusal_of_a_stray()),
+        };
         let early_reply = match request.message {
             PeerRequest::Identify => Some(PeerReply::Identified),
             PeerRequest::CheckAddress => Some(peers.check_address(from, rank).await?),
-            _ => match peers.admit(from, &request.known).await? {
-                Admission::Granted => None,
-                Admission::Outranked => Some(PeerReply::Refused),
-                Admission::Elsewhere => Some(peers.refusal_of_a_stray()),
-            },
+            PeerRequest::Includes(position) => Some(match replica.incarnation() {
+                Some(it) if peers.has_replaced(from, rank).await? => {
+                    PeerReply::Included(it.store.run(Store::survey).await?.1.includes(position))
+                }
+                _ => PeerReply::Unavailable,
+            }),
+            PeerRequest::Survey => refusal(peers.admit_survey(from, &request.credentials).await?),
+            _ => refusal(peers.admit(from, &request.credentials).await?),
         };
         if let Some(reply) = early_reply {
             caller.reply(reply).await?;
@@ -96,12 +105,24 @@ impl Caller<'_> {
         }
         let raft = || async { timeout(REJOIN_WAIT, incarnation.raft.wait()).await.map_err(unavailable) };
         let reply = match request {
-            PeerRequest::Identify | PeerRequest::CheckAddress => unreachable!("they need no store"),
+            PeerRequest::Identify | PeerRequest::CheckAddress | PeerRequest::Includes(_) => {
+                unreachable!("they need no admission")
+            }
             PeerRequest::Echo(bytes) => PeerReply::Echoed(bytes),
             PeerRequest::Survey => {
                 PeerReply::Surveyed(incarnation.survey(peers).await?, peers.endpoint.revoked())
             }
             PeerRequest::RollCall => PeerReply::Present(self.replica.attendance().await),
+            PeerRequest::Inventory if incarnation.raft.initialized() => {
+                PeerReply::Inventory(incarnation.store.run(|store| Inventory::of(&store.state())).await?)
+            }
+            PeerRequest::Inventory => PeerReply::Unavailable,
+            PeerRequest::State { from } => {
+                until_applied(&incarnation.store, from).await?;
+                let snapshot = Snapshot::of(incarnation.store.state());
+                self.reply(PeerReply::Ready).await?;
+                return snapshot::send(&mut self.connection, &incarnation.store, snapshot).await;
+            }
             PeerRequest::Copy { after, room } => {
                 let store = incarnation.store.clone();
                 drop(incarnation);
@@ -184,7 +205,7 @@ impl Caller<'_> {
             // The report is read after the state, so that its vote is at least that of any entry applied.
             let snapshot = Snapshot::of(store.state());
             let source = store.report(&store.log.view()?)?;
-            Ok(match source.roster.voters.includes(from) {
+            Ok(match store.roster(&store.log.view()?)?.voters.includes(from) {
                 true => (PeerReply::Snapshot { source, freed_at: size.freed_at }, Some(snapshot)),
                 false => (PeerReply::Retired, None),
             })

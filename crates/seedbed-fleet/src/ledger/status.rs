@@ -1,6 +1,7 @@
 //! What a coordinator is doing, for programs and for operators.
 
 use std::fmt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -79,7 +80,7 @@ pub enum LedgerPhase {
         /// What each file says.
         disagreement: Disagreement,
     },
-    /// It was retired while it was silent, and cannot catch up until the leader has taken it back.
+    /// An earlier release has retired it, and it cannot catch up until the leader has taken it back.
     Retired,
     /// It has rejoined and votes, but is far behind the leader. Only [`LedgerStatus::compare_with`] can tell.
     Lagging {
@@ -147,7 +148,7 @@ impl fmt::Display for LedgerPhase {
             LedgerPhase::Retired => {
                 write!(
                     f,
-                    "retired; a leader takes it back once every coordinator answers, so start any that is down"
+                    "retired by an earlier release; the next leader takes it back, so start any coordinator that is down"
                 )
             }
             LedgerPhase::Lagging { behind } => {
@@ -175,14 +176,35 @@ pub enum StopReason {
     #[error("it was shut down")]
     ShutDown,
     /// A replacement has its identity.
-    #[error("this process has been replaced: coordinator {by} reaches another one at its address")]
+    #[error("this process has been replaced: {}{}", replaced(*by), only_copy.as_deref().map_or_else(String::new, rescue))]
     Fenced {
-        /// The peer that said so.
-        by: CoordinatorId,
+        /// The peer that reaches another process at its address. Without one, its disk has been left behind.
+        by: Option<CoordinatorId>,
+        /// Its data directory, if that has saved writes which no peer was found to have.
+        #[serde(default)]
+        only_copy: Option<PathBuf>,
     },
     /// Its data cannot be used, and is left as it was.
     #[error("{0}")]
     UnusableData(String),
+}
+
+fn replaced(by: Option<CoordinatorId>) -> String {
+    match by {
+        Some(by) => format!("coordinator {by} reaches another one at its address"),
+        None => "since its data was last used, this coordinator has been started on another machine or directory. Start \
+                 that one instead. To move back, start this one on an empty directory, or if the other's data is lost for \
+                 good, set `accept_loss = true` under [ledger] until it follows"
+            .into(),
+    }
+}
+
+fn rescue(data: &Path) -> String {
+    format!(
+        ". Keep its data: that has saved writes, perhaps verdicts, which no coordinator that it reaches has. `seedbed cluster \
+         backup BACKUP --cluster FILE --data {}`, with this coordinator's file, saves them for a restore",
+        data.display()
+    )
 }
 
 /// One coordinator's own account of itself.
@@ -224,7 +246,7 @@ impl LedgerStatus {
         self.disk_bytes > 0
     }
 
-    /// Whether it leads or hears a leader. One that is cut off cannot know that it has been retired, but it hears none.
+    /// Whether it leads or hears a leader.
     pub fn takes_part(&self) -> bool {
         matches!(self.phase, LedgerPhase::Leading { .. } | LedgerPhase::Following { .. })
     }

@@ -5,8 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::disk_space::StateSize;
 use super::history::HistorySummary;
 use super::raft_types::{Ballot, LogId};
-use super::ranks::{Known, Rank};
-use super::roster::Roster;
+use super::ranks::Credentials;
 use crate::wire::{CoordinatorId, KeyId, Revocation};
 
 /// What is on one coordinator's disk.
@@ -18,22 +17,17 @@ pub struct DiskReport {
     pub last: Option<LogId>,
     /// Whether it is known to have lost its history, and has not yet caught up.
     pub blank: bool,
-    /// Its latest roster, committed or not.
-    pub roster: Roster,
 }
 
 /// One coordinator's answer to a survey.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DiskSurvey {
-    /// Its rank from before it read the rest.
-    pub rank: Rank,
+    /// From before it read the rest. No request of a lower rank was still changing its disk.
+    pub credentials: Credentials,
     pub report: DiskReport,
     pub history: HistorySummary,
     /// Whether it has rejoined in this incarnation, so that its disk is no old copy.
     pub runs: bool,
-    /// Whether it runs, and knows that its latest roster is committed. This is never stored: a disk that says so may be an old
-    /// copy, from before a retired coordinator was taken back.
-    pub vouches: bool,
     /// Whether every peer has answered this incarnation's survey. Until then, one that does not run may have a predecessor that
     /// leads, with entries and acknowledgements that this disk does not show.
     pub has_surveyed_everyone: bool,
@@ -42,17 +36,12 @@ pub struct DiskSurvey {
 /// One coordinator's answer to a roll call.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Attendance {
-    /// The peers that have not answered it for long enough to be retired.
-    pub silent: Vec<CoordinatorId>,
     /// The peers that have missed its last few roll calls.
     pub unreached: Vec<CoordinatorId>,
-    pub known: Known,
     /// Whether it is copying history, and so will soon need the leader's entries from where that copy ends.
     pub is_copying: bool,
     /// Whether it follows a leader, and its disk has room for new sweeps.
     pub could_lead: bool,
-    /// Whether it waits for room to rejoin in.
-    pub is_full: bool,
     pub withheld: Option<Withheld>,
     /// The keys that it refuses.
     pub revoked: Vec<KeyId>,

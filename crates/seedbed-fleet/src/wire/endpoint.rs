@@ -162,6 +162,12 @@ impl Endpoint {
         self.directory.borrow().revoked_coordinators.values().cloned().collect()
     }
 
+    /// The same, once they are more than `known`.
+    pub(crate) async fn revocations_beyond(&self, known: usize) -> Vec<Revocation> {
+        self.until_directory(|directory| directory.revoked_coordinators.len() > known).await;
+        self.revocations()
+    }
+
     /// Takes those that the authority has signed, whoever tells of them.
     pub(crate) fn hear_revocations(&self, mut heard: Vec<Revocation>) {
         let known = self.revoked_coordinators();

@@ -91,16 +91,16 @@ impl Service {
     /// The application protocol's name. Its number changes when an older process could not follow the messages.
     pub(crate) fn protocol(self) -> &'static [u8] {
         match self {
-            Service::Peer => b"seedbed-peer/7",
-            Service::Work => b"seedbed-work/7",
+            Service::Peer => b"seedbed-peer/8",
+            Service::Work => b"seedbed-work/8",
             Service::Builds => b"seedbed-builds/2",
-            Service::Sweeps => b"seedbed-sweeps/7",
+            Service::Sweeps => b"seedbed-sweeps/8",
             // The client labels a backup with its own data format, so this is that format's number.
-            Service::Backup => b"seedbed-backup/6",
+            Service::Backup => b"seedbed-backup/7",
             Service::Status => b"seedbed-status/2",
             // These carry `Work` and `Sweeps`, so their numbers change with either.
-            Service::Forward => b"seedbed-forward/7",
-            Service::Forwarded => b"seedbed-forwarded/7",
+            Service::Forward => b"seedbed-forward/8",
+            Service::Forwarded => b"seedbed-forwarded/8",
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A worker needs no leader in order to carry on with what it holds. Each new session opens with the list of
 //! its jobs, and its unconfirmed reports follow, so a failover loses no work. Its disk has only a cache
-//! of builds and its unconfirmed alarms. It may be killed at any moment: the leader then gives its jobs to others.
+//! of builds, its unconfirmed alarms and revoked keys. It may be killed at any moment: the leader then gives its jobs to others.
 //!
 //! The decisions are in `machine`, which does no I/O. This file connects it to the leader, the slots and the builds.
 
@@ -14,6 +14,7 @@ mod local_builds;
 pub(crate) mod machine;
 mod monitoring;
 mod reports;
+mod revocations;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -70,6 +71,7 @@ pub async fn run(
     ensure!((1..=4096).contains(&capacity.slots), "a worker has 1 to 4096 slots, not {}", capacity.slots);
     let builds = config.data.join("builds");
     std::fs::create_dir_all(&builds).with_context(|| format!("cannot create {}", builds.display()))?;
+    let revocations = revocations::RevocationFile::recall(&config.data, &config.cluster.id, endpoint);
     let distributor = Distributor::new(endpoint.clone(), Cache::new(builds.clone(), CACHE_BYTES));
     let listener =
         endpoint.listen(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
@@ -113,6 +115,7 @@ pub async fn run(
     tokio::select! {
         drained = driver.work(drain) => drained,
         _ = distributor.serve(listener) => unreachable!("serving never ends"),
+        never = revocations.keep(endpoint) => match never {},
         Some(never) = monitor => match never {},
     }
 }

@@ -322,13 +322,12 @@ fn another_cluster_refuses_a_file_but_a_proxys_error_page_and_another_release_do
 }
 
 #[test]
-fn a_long_time_to_retirement_does_not_delay_a_revocation() {
+fn a_revocation_in_one_file_reaches_every_coordinator() {
     story(async {
         let cluster = Cluster::configure(3);
         let key = cluster.worker_endpoint().key();
         let (mut config, reloader) = Vec::from_iter((1..=3).map(|id| {
-            let (mut config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
-            config.ledger.retire_seconds = std::num::NonZeroU32::MAX;
+            let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
             let reloader = endpoint.reloader();
             tokio::spawn(seedbed_fleet::coordinator::run(config.clone(), endpoint, std::future::pending()));
             (config, reloader)

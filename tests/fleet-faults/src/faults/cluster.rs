@@ -87,7 +87,6 @@ pub struct Cluster<'a> {
 struct Status {
     leading: bool,
     rejoined: bool,
-    retired: bool,
     ledger: Option<Progress>,
 }
 
@@ -275,14 +274,6 @@ impl<'a> Cluster<'a> {
         let mut process = self.running.borrow_mut().remove(&worker).context("it is not running")?;
         process.signal(Signal::TERM)?;
         self.patiently("the worker to drain", process.succeeded()).await
-    }
-
-    /// Waits until the leader has retired a coordinator.
-    pub async fn retired(&self, coordinator: Party) -> Result<()> {
-        self.until_status("a retirement", &self.coordinators, |statuses| {
-            statuses[&coordinator].retired.then_some(())
-        })
-        .await
     }
 
     /// Partitions the network.

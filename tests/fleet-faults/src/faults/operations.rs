@@ -27,7 +27,7 @@ const NO_ROOM_FOR_SWEEPS_BYTES: u64 = 300 << 20;
 pub enum Operation {
     /// Each worker is drained, one of them as the leader dies
     Drain,
-    /// One coordinator of three is down until it is retired, and another restarts meanwhile
+    /// One coordinator's machine is taken out of service and replaced, and another restarts meanwhile
     Retire,
     /// A backup is taken and restored
     Backup,
@@ -78,10 +78,10 @@ impl Operation {
                 }
             }
             Self::Retire => {
-                cluster.kill(&followers[..1]).await?;
-                cluster.retired(followers[0]).await?;
+                cluster.pause(&followers[..1])?;
                 cluster.kill(&followers[1..2]).await?;
                 cluster.start(&followers[1..2])?;
+                let _stays_paused = cluster.replace(followers[0])?;
                 cluster.progress().await?;
             }
             Self::Backup => back_up(cluster).await?,

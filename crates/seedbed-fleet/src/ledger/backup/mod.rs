@@ -21,13 +21,15 @@ use self::file::{BackupReader, BackupWriter, parent_of};
 use super::backup_offer::BackupOffer;
 use super::command::Command;
 use super::config::{DAY, LedgerSettings};
+use super::disk_space::LEDGER;
 use super::machine::view::LedgerView;
 use super::peers::within;
-use super::raft_types::{Proposal, RaftEntry, founding_entry};
+use super::raft_types::{MESSAGE_BYTES, Proposal, RaftEntry, founding_entry};
 use super::record::{Retention, Sweep};
 use super::snapshot::receive_rows;
 use super::store::Store;
 use super::store::state::StateStore;
+use super::store_error::StoreError;
 use super::stored::storable::Storable;
 use crate::abandoned::{remove_abandoned, temporary_directory};
 use crate::config;
@@ -49,6 +51,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const ATTEMPTS: u32 = 5;
 /// A follower waits 1.25 s before it forwards a backup.
 const HEAD_START: Duration = Duration::from_secs(4);
+const ROWS_QUEUED: usize = 64;
 const STAGING_PREFIX: &str = ".seedbed-restore-";
 const INTERRUPTED: &str = "interrupted; nothing was restored";
 
@@ -70,6 +73,35 @@ pub async fn back_up(endpoint: &Endpoint, path: &Path) -> anyhow::Result<u64> {
         }
     }
     bail!("the backup lost its coordinator {ATTEMPTS} times; check the cluster and the network")
+}
+
+/// Writes a backup of all that is on the disk of a stopped coordinator, with writes that it did not know to be saved. The copy that
+/// it makes meanwhile needs as much room as its state.
+pub fn back_up_stopped(config: &CoordinatorConfig, path: &Path) -> anyhow::Result<u64> {
+    ensure!(!path.exists(), "{} exists already; choose another name", path.display());
+    let data = config.data.display();
+    ensure!(config.data.join(LEDGER).is_dir(), ConfigError::new(&config.data, "it holds no ledger"));
+    let store = Store::open(&config.data, &config.cluster.identity(), Default::default(), Default::default())
+        .with_context(|| format!("cannot open {data}; if its coordinator is running, leave out `--data`"))?;
+    let (state, copy, log) = (store.state(), store.new_generation()?, store.log.view()?);
+    ensure!(log.identity()?.is_some(), ConfigError::new(&config.data, "its coordinator had not caught up"));
+    let (rows, queue) = std::sync::mpsc::sync_channel(ROWS_QUEUED);
+    std::thread::scope(|scope| {
+        let read = scope.spawn(move || state.view().read_all(|key, value| rows.send((key, value)).is_ok()));
+        copy.fill(queue.into_iter())?;
+        read.join().unwrap_or_else(|panic| resume_unwind(panic))
+    })?;
+    let next = || Ok::<_, StoreError>(copy.view().meta()?.last_log_id.next_index());
+    while let entries @ [_, ..] = &log.entries(next()?..u64::MAX, MESSAGE_BYTES)?[..] {
+        copy.apply(entries)?;
+    }
+    let cannot_write = || format!("cannot write {}", path.display());
+    let (mut writer, mut written) = (BackupWriter::beside(path).with_context(cannot_write)?, Ok(()));
+    copy.view().read_all(|key, value| {
+        written = writer.write(&[(key, value)]);
+        written.is_ok()
+    })?;
+    written.and_then(|()| writer.finish(path)).with_context(cannot_write)
 }
 
 /// The way through one that has been `lost` before may only stall again, so the others get a head start.

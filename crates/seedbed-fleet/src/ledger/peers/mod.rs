@@ -16,8 +16,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 use tokio::time::Instant;
 
-pub use self::fencing::Admission;
 use self::fencing::Fencing;
+pub use self::fencing::{AddressCheck, Admission};
+use super::copies::Inventory;
 use super::disk_space::DiskSpace;
 use super::fit::{CopyRoom, FollowerRoom};
 use super::history::Lineage;
@@ -25,7 +26,8 @@ use super::raft_types::{
     AppendRequest, LogId, RaftEntry, TransferRequest, TransferResponse, Vote, VoteRequest, VoteResponse,
     payload_bytes,
 };
-use super::ranks::{Known, Rank};
+use super::ranks::{Credentials, Place, Rank};
+use super::record::Position;
 use super::stalls::DiskPace;
 use super::store_error::StoreError;
 use super::survey::{Attendance, DiskReport, DiskSurvey};
@@ -48,7 +50,7 @@ const IDLE_CONNECTIONS_MAX: usize = 8;
 /// A request or reply, with the ranks that its sender knows.
 #[derive(Serialize, Deserialize)]
 pub struct Stamped<T> {
-    pub known: Known,
+    pub credentials: Credentials,
     pub message: T,
     /// The [`DiskPace::slack`] of the sender's own disk.
     #[serde(default)]
@@ -61,6 +63,8 @@ pub enum PeerRequest {
     Identify,
     /// Asks whether the caller's address leads to the caller, whatever its rank.
     CheckAddress,
+    /// Asks whether a peer that has gone on without the caller has this write.
+    Includes(Position),
     Survey,
     /// Asks for the history that follows an entry.
     Copy {
@@ -75,6 +79,11 @@ pub enum PeerRequest {
     /// Offers the leader's state, which follows in pages if the reply is `Ready`. A second reply ends the call.
     Install(Vote),
     RollCall,
+    Inventory,
+    /// Asks for the state, once it has applied this write. It follows in pages if the reply is `Ready`.
+    State {
+        from: Position,
+    },
     /// The leader makes way for a follower.
     Transfer(TransferRequest),
     /// Asks for these bytes back, to [try the link](super::echoes).
@@ -84,6 +93,8 @@ pub enum PeerRequest {
 #[derive(Serialize, Deserialize)]
 pub enum PeerReply {
     Identified,
+    AddressChecked(AddressCheck),
+    Included(bool),
     Surveyed(DiskSurvey, Vec<KeyId>),
     /// The next entries, read in one view with the report.
     Entries {
@@ -109,11 +120,12 @@ pub enum PeerReply {
     Installed(Vote),
     /// The peer cannot serve this now.
     Unavailable,
-    /// One end of the call has been outranked, or the caller's address does not lead to it.
+    /// One end of the call has been outranked, the two are strangers, or the caller's address does not lead to it.
     Refused,
     /// Another process answers at the caller's address, so the caller must exit.
     Fenced,
     Present(Attendance),
+    Inventory(Inventory),
     /// The caller may copy nothing, since it is not a voter in the peer's log.
     Retired,
     Transferred(TransferResponse),
@@ -164,6 +176,8 @@ pub struct Peers {
 struct Peer {
     /// Held while asking who is at its address, so that many messages share one question.
     identifying: tokio::sync::Mutex<()>,
+    /// The rank that last answered that question.
+    reached: Mutex<Rank>,
     idle: Mutex<Vec<Connection>>,
     /// The rank with which it last answered a survey of this incarnation.
     surveyed: Mutex<Option<Rank>>,
@@ -203,12 +217,12 @@ impl Peer {
 }
 
 impl Peers {
-    pub fn new(own_id: CoordinatorId, endpoint: Endpoint) -> Peers {
+    pub fn new(own_id: CoordinatorId, place: Place, endpoint: Endpoint) -> Peers {
         let peers =
             endpoint.coordinators().filter(|&id| id != own_id).map(|id| (id, Peer::default())).collect();
         Peers {
             own_id,
-            fencing: Fencing::new(own_id),
+            fencing: Fencing::new(own_id, place),
             started_at: Instant::now(),
             endpoint,
             pace: Arc::default(),
@@ -222,7 +236,7 @@ impl Peers {
     }
 
     pub fn stamp<T>(&self, message: T) -> Stamped<T> {
-        Stamped { known: self.known(), message, slack: self.pace.slack() }
+        Stamped { credentials: self.credentials(), message, slack: self.pace.slack() }
     }
 
     /// How much longer than usual to wait for a quorum, which may need the slowest disk. A peer that has been silent for
@@ -359,19 +373,13 @@ impl Peers {
             return Err(PeerError::Unexpected);
         };
         self.endpoint.hear_revoked(&revoked);
-        *self.peers[&id].surveyed.lock().unwrap() = Some(survey.rank);
+        *self.peers[&id].surveyed.lock().unwrap() = Some(survey.credentials.known.of(id));
         Ok(survey)
     }
 
     /// The peers whose latest incarnation has not answered a survey of this one, and so may not know of it.
     pub fn unsurveyed(&self) -> Vec<CoordinatorId> {
         self.ids().filter(|&id| Some(self.rank_of(id)) != *self.peers[&id].surveyed.lock().unwrap()).collect()
-    }
-
-    /// The peers that have not answered this process for `silence`.
-    pub fn silent_for(&self, silence: Duration) -> Vec<CoordinatorId> {
-        let answered_at = |id: &_| self.peers[id].answered_at.lock().unwrap().unwrap_or(self.started_at);
-        self.ids().filter(|id| answered_at(id).elapsed() >= silence).collect()
     }
 
     pub fn note_roll_call(&self, id: CoordinatorId, has_answered: bool) {
@@ -458,7 +466,9 @@ impl PeerCall<'_> {
                 let bytes: u64 = append.entries.iter().map(payload_bytes).sum();
                 peer.call_limit() + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
             }
-            PeerRequest::Copy { .. } => TRANSFER_LIMIT,
+            PeerRequest::Copy { .. } | PeerRequest::State { .. } => TRANSFER_LIMIT,
+            // The peer first calls back.
+            PeerRequest::CheckAddress | PeerRequest::Includes(_) => peer.call_limit() + peer.connect_limit(),
             _ => peer.call_limit(),
         };
         limit + self.peers.pace.slack().max(*peer.slack.lock().unwrap())
@@ -487,12 +497,13 @@ impl PeerCall<'_> {
         let close_idle = || self.peers.peers[&self.to].idle.lock().unwrap().clear();
         let reply = reply.inspect_err(|_| close_idle())?;
         self.peers.endpoint.require_valid_coordinator(self.connection.receiver.peer_key)?;
-        let admission = self.peers.admit(self.to, &reply.known).await?;
-        let is_latest = reply.known.of(self.to) == self.peers.rank_of(self.to);
+        let admission = self.peers.admit(self.to, &reply.credentials).await?;
+        let is_latest = reply.credentials.known.of(self.to) == self.peers.rank_of(self.to);
         match (admission, &reply.message) {
             (Admission::Granted, _) => {}
             // An outranked process must hear where its address leads. Its peers may all be outranked too.
-            (Admission::Outranked, PeerReply::Identified) => {}
+            (Admission::Outranked, PeerReply::Identified | PeerReply::Included(_)) => {}
+            (Admission::Outranked, PeerReply::AddressChecked(it)) if it.is_reached || is_latest => {}
             (Admission::Outranked, PeerReply::Refused | PeerReply::Fenced) if is_latest => {}
             _ => {
                 close_idle();
@@ -502,8 +513,15 @@ impl PeerCall<'_> {
         *self.peers.peers[&self.to].slack.lock().unwrap() = reply.slack;
         match reply.message {
             PeerReply::Fenced => self.peers.note_fence(self.to),
+            PeerReply::AddressChecked(check) if !check.is_reached && check.runs => {
+                self.peers.note_fence(self.to)
+            }
             // A coordinator whose disk has failed is as good as dead, and can still say who it is.
-            PeerReply::Unavailable | PeerReply::Identified | PeerReply::Refused | PeerReply::Echoed(_) => {}
+            PeerReply::Unavailable
+            | PeerReply::Identified
+            | PeerReply::AddressChecked(_)
+            | PeerReply::Refused
+            | PeerReply::Echoed(_) => {}
             _ => *self.peers.peers[&self.to].answered_at.lock().unwrap() = Some(Instant::now()),
         }
         Ok(reply.message)
@@ -523,7 +541,7 @@ fn peers_of_the_first_of(coordinators: usize) -> Peers {
     let directory = tempfile::tempdir().unwrap();
     let layout = crate::config::init::Layout { coordinators: vec!["127.0.0.1:0".into(); coordinators] };
     let file = crate::config::init(directory.path(), &layout).unwrap().coordinator(1);
-    Peers::new(1, crate::config::roles::CoordinatorConfig::load(&file).unwrap().1)
+    Peers::new(1, Place::default(), crate::config::roles::CoordinatorConfig::load(&file).unwrap().1)
 }
 
 #[test]

@@ -21,6 +21,7 @@ use crate::ledger::history::Lineage;
 use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use crate::ledger::raft_types::{
     AppendRequest, Ballot, TransferRequest, TransferResponse, Types, Vote, VoteRequest, VoteResponse,
+    writer_id,
 };
 use crate::ledger::ranks::Rank;
 use crate::ledger::roster::Voters;
@@ -38,7 +39,7 @@ pub struct PeerNetwork {
     pub store: Arc<Store>,
     pub reachability: Arc<Reachability>,
     pub promises: Arc<Mutex<Promises>>,
-    /// The id that this coordinator's writes have.
+    /// The id from which the positions of this coordinator's writes follow.
     pub incarnation: u64,
 }
 
@@ -65,9 +66,7 @@ impl RaftNetworkFactory<Types> for PeerNetwork {
 }
 
 impl PeerClient {
-    /// The voters in this coordinator's log, if both ends are among them. openraft would send entries to a learner,
-    /// and let a removed voter campaign, but the rejoin rule skips a retired coordinator only because it gains
-    /// nothing that the others could need.
+    /// The voters in this coordinator's log, if both ends are among them.
     ///
     /// A coordinator whose disk hangs calls nobody, so that it is replaced if it leads.
     async fn require_voters(&self) -> Result<Voters, PeerError> {
@@ -146,7 +145,7 @@ impl PeerClient {
             return Ok((!self.has_lineage.load(Ordering::Relaxed)).then(|| lineage.clone()));
         }
         let (_, earlier) = self.network.store.run(Store::survey).await?;
-        let lineage = Lineage { earlier, incarnation: self.network.incarnation };
+        let lineage = Lineage { earlier, incarnation: writer_id(self.network.incarnation, ballot) };
         *self.lineage.lock().unwrap() = Some((ballot, lineage.clone()));
         Ok(Some(lineage))
     }

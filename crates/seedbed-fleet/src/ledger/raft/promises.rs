@@ -64,7 +64,7 @@ impl Promises {
 
 #[test]
 fn only_an_undecided_promise_lapses() {
-    let [first, second] = [1, 2].map(|number| Rank { number, process: 0 });
+    let [first, second] = [1, 2].map(|number| Rank { number, ..Rank::default() });
     let [before, after] = [first, second].map(|rank| Known([(2, rank), (3, first)].into()));
     let vote = Promise::Vote(Ballot { term: 4, node_id: 1 });
     // The promise, how far Raft has come when its giver rejoins, and whether it lapses.

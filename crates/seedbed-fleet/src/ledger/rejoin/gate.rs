@@ -5,8 +5,9 @@
 //! start, before Raft runs:
 //!
 //! 1. **Survey enough peers,** in one of the ways below. The highest last entry among them is the *floor*. If one of them
-//!    takes a new [rank](crate::ledger::ranks) before the end, its answers no longer count.
-//! 2. **Stall on a fork.** The disk that is furthest ahead must hold all that any disk has applied.
+//!    takes a new [rank](crate::ledger::ranks) before the end, its answers no longer count. They must all name the same ranks, so that
+//!    each has stopped counting any other process of the incarnations that this one will count. Those that run must count each other.
+//! 2. **Stall on a fork.** The disk that is furthest ahead must hold all that any disk knows to be saved.
 //! 3. **Restore the vote** to the highest that any peer holds. That ballot is never granted again, since it does not say
 //!    which process of its coordinator asked.
 //! 4. **Copy up to the floor,** even if a leader exists, and only from a peer that is still at or above it.
@@ -18,7 +19,6 @@
 //! | --- | --- | --- |
 //! | Running peers | One answer each from peers that run, and are a majority without us | They overlap every majority that has counted on us, and their next answers tell whoever still does |
 //! | Everyone | Two rounds of answers from every peer | Any disk may hold the only copy. One round could miss an entry that moves: to a peer that has answered already, from one that then loses its disk |
-//! | Retirement, of three | Two answers from a running peer, the *witness*, that vouches for the third's retirement. That must also be the latest roster of the disk that is furthest ahead | See `retirement` |
 //!
 //! However many disks go bad, a committed entry then survives as long as one coordinator's disk holds it. The
 //! tests in `model` run this very code, and show that leaving out a step is unsafe.
@@ -27,8 +27,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ledger::raft_types::{Ballot, LogId};
-use crate::ledger::ranks::Known;
-use crate::ledger::roster::Roster;
+use crate::ledger::ranks::{Known, are_strangers};
 use crate::ledger::survey::{DiskReport, DiskSurvey};
 use crate::wire::CoordinatorId;
 
@@ -41,16 +40,16 @@ pub enum RejoinStep {
     Stall(Vec<CoordinatorId>),
     /// Every disk is blank: there is no history to join. Begin again later.
     NoHistory,
-    /// One disk has applied a write that the disk furthest ahead lacks. Begin again later.
+    /// One disk has a saved write that the disk furthest ahead lacks. Begin again later.
     Fork { applied_by: CoordinatorId, missing_from: CoordinatorId },
     /// Store this vote, uncommitted.
     RestoreVote(Ballot),
     /// Read more of this peer's history, check it with [`RejoinGate::handle_source`], and store it.
     Copy(CoordinatorId),
-    /// A peer whose answer counted has taken a new rank. Begin again now.
+    /// A peer whose answer counted has taken a new rank, or two answers do not fit together. Begin again now.
     BeginAgain,
-    /// Start Raft.
-    Open,
+    /// Start Raft, having met the incarnations of these ranks.
+    Open(Known),
 }
 
 /// One attempt at rejoining.
@@ -66,10 +65,10 @@ pub struct RejoinGate {
     surveys: BTreeMap<CoordinatorId, DiskSurvey>,
     /// Those of them that have answered again after a copy.
     after_copy: BTreeSet<CoordinatorId>,
-    /// The retirement whose coordinator this attempt skips.
-    retirement: Option<Roster>,
-    /// False once two rounds have failed to justify a skip.
-    may_skip: bool,
+    /// The ranks that the answers in `running`, `second_round` and `surveys` name.
+    met: Option<Known>,
+    /// Whether a further answer has named others, or two that run are strangers.
+    is_void: bool,
     accept_loss: bool,
 }
 
@@ -88,20 +87,15 @@ impl RejoinGate {
             second_round: BTreeMap::new(),
             surveys: BTreeMap::new(),
             after_copy: BTreeSet::new(),
-            retirement: None,
-            may_skip: true,
+            met: None,
+            is_void: false,
             accept_loss,
         }
     }
 
-    /// The retirement on which this attempt relies. Once the gate opens, it is known to be committed.
-    pub fn retirement(&self) -> Option<Roster> {
-        self.retirement
-    }
-
-    /// The peer whose answer is not needed.
-    pub fn skipped(&self) -> Option<CoordinatorId> {
-        self.retirement?.retired()
+    /// Whether no answer can be of use any more.
+    pub fn is_void(&self) -> bool {
+        self.is_void
     }
 
     /// Whether enough peers have answered. The answers that were still due when that came about must be dropped.
@@ -116,59 +110,36 @@ impl RejoinGate {
             self.after_copy.insert(peer);
             return true;
         }
+        let is_second = self.first_round.contains_key(&peer) && (survey.runs || survey.has_surveyed_everyone);
+        if survey.runs || is_second {
+            let known = &survey.credentials.known;
+            self.is_void |= self.met.get_or_insert_with(|| known.clone()) != known;
+        }
         if survey.runs {
             self.running.insert(peer, survey.clone());
         }
+        self.is_void |= self.are_any_strangers();
         if self.running.len() > self.peers.len() / 2 {
-            self.start_over(None);
+            self.first_round.clear();
+            self.second_round.clear();
             self.surveys = std::mem::take(&mut self.running);
             return true;
         }
-        let vouched = self.vouched_by(peer, &survey);
-        if self.may_skip && vouched > self.retirement {
-            self.start_over(vouched);
-        }
-        if self.skipped() == Some(peer) {
-            return true;
-        }
-        if let Entry::Vacant(first) = self.first_round.entry(peer) {
-            first.insert(survey);
-        } else if survey.runs || survey.has_surveyed_everyone {
-            self.second_round.insert(peer, survey);
-        } else {
-            return false;
+        match self.first_round.entry(peer) {
+            Entry::Vacant(first) => drop(first.insert(survey)),
+            _ if is_second => drop(self.second_round.insert(peer, survey)),
+            _ => return false,
         }
         if self.awaited().is_empty() {
             self.running.clear();
             self.surveys = std::mem::take(&mut self.second_round);
-            if self.retirement.is_some_and(|roster| !self.justifies_skip(roster)) {
-                self.may_skip = false;
-                self.start_over(None);
-            }
         }
         true
     }
 
-    fn start_over(&mut self, retirement: Option<Roster>) {
-        self.retirement = retirement;
-        [&mut self.first_round, &mut self.second_round, &mut self.surveys]
-            .into_iter()
-            .for_each(BTreeMap::clear);
-    }
-
-    /// The retirement of the third of three for which `peer` vouches. A promoted coordinator passes its own
-    /// retirement as it catches up, so its word on that is worth nothing.
-    fn vouched_by(&self, peer: CoordinatorId, survey: &DiskSurvey) -> Option<Roster> {
-        let retired = survey.report.roster.retired().filter(|_| self.peers.len() == 2)?;
-        (survey.vouches && retired != peer && retired != self.own.0).then_some(survey.report.roster)
-    }
-
-    fn justifies_skip(&self, retirement: Roster) -> bool {
-        let is_witness = |(&peer, second): (&CoordinatorId, &DiskSurvey)| {
-            [&self.first_round[&peer], second].iter().all(|it| self.vouched_by(peer, it) == Some(retirement))
-        };
-        self.surveys.iter().any(is_witness)
-            && self.furthest().all(|(_, disk)| disk.report.roster == retirement)
+    fn are_any_strangers(&self) -> bool {
+        let running = || self.running.iter().map(|(&peer, survey)| (peer, &survey.credentials));
+        running().any(|one| running().any(|other| one.0 < other.0 && are_strangers(one, other)))
     }
 
     /// The peers that have not answered in the current round.
@@ -185,7 +156,7 @@ impl RejoinGate {
     pub fn poll_step(&self, own: DiskReport, known: &Known) -> RejoinStep {
         let mut answers =
             [&self.running, &self.first_round, &self.second_round, &self.surveys].into_iter().flatten();
-        if answers.any(|(&peer, survey)| survey.rank != known.of(peer)) {
+        if self.is_void || answers.any(|(&peer, it)| it.credentials.known.of(peer) != known.of(peer)) {
             return RejoinStep::BeginAgain;
         }
         if !self.has_enough() {
@@ -207,21 +178,19 @@ impl RejoinGate {
             (Some(vote), _) if own.vote < Some(vote) => RejoinStep::RestoreVote(vote),
             (_, Some((floor, peer))) if own.last < Some(floor) => RejoinStep::Copy(peer),
             _ if own.last != self.own.1.report.last => self.step_after_copy(),
-            _ => RejoinStep::Open,
+            _ => self.open(),
         }
     }
 
     fn step_after_copy(&self) -> RejoinStep {
         match self.peers_where(|peer| self.surveys.contains_key(peer) && !self.after_copy.contains(peer)) {
-            silent if silent.is_empty() => RejoinStep::Open,
+            silent if silent.is_empty() => self.open(),
             silent => RejoinStep::Survey(silent),
         }
     }
 
-    /// Whether two disks were blank. Every disk that held a later roster may then be gone, so this coordinator must
-    /// not vouch for its own: one blank disk could skip the other, and neither would stall.
-    pub fn saw_two_blank_disks(&self) -> bool {
-        self.disks().filter(|(_, disk)| disk.report.blank).count() > 1
+    fn open(&self) -> RejoinStep {
+        RejoinStep::Open(self.met.clone().unwrap_or_default())
     }
 
     /// Judges a piece of history that was read in one view with the `source` report. Returns the vote that
@@ -239,7 +208,7 @@ impl RejoinGate {
     fn fork(&self) -> Option<RejoinStep> {
         self.furthest().find_map(|(&missing_from, ahead)| {
             let (&applied_by, _) =
-                self.disks().find(|(_, disk)| !ahead.history.includes(disk.history.applied))?;
+                self.disks().find(|(_, disk)| !ahead.history.includes(disk.history.saved))?;
             Some(RejoinStep::Fork { applied_by, missing_from })
         })
     }
@@ -255,8 +224,8 @@ impl RejoinGate {
         self.disks().filter(move |(_, disk)| disk.report.last == last)
     }
 
-    /// Those of the peers that are not skipped that pass `test`.
+    /// Those of the peers that pass `test`.
     fn peers_where(&self, test: impl Fn(&CoordinatorId) -> bool) -> Vec<CoordinatorId> {
-        self.peers.iter().copied().filter(|&peer| self.skipped() != Some(peer) && test(&peer)).collect()
+        self.peers.iter().copied().filter(test).collect()
     }
 }

@@ -31,7 +31,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
 /// A disk that has no room to catch up asks this often whether the ledger has shrunk.
 const ROOM_INTERVAL: Duration = Duration::from_secs(1);
-/// An attempt that has waited this long for a peer begins again, since the others may run by now, or have retired it.
+/// An attempt that has waited this long for a peer begins again, since the others may run by now.
 const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Returns once Raft may start in `incarnation`, telling `set_phase` what it is waiting for meanwhile. It returns no
@@ -45,23 +45,13 @@ pub async fn rejoin(
 ) {
     loop {
         if peers.is_outranked() {
-            peers.renew_rank(|waiting_for| set_phase(LedgerPhase::Surveying { waiting_for })).await;
+            peers.renew_rank(accept_loss, set_phase).await;
         }
         let attempt = async {
             let gate =
                 RejoinGate::new((peers.own_id, incarnation.survey(peers).await?), peers.ids(), accept_loss);
             let store = &incarnation.store;
-            let mut attempt =
-                RejoinAttempt { gate, do_entries_fit: false, latest_copy, store, peers, set_phase };
-            let has_rejoined = attempt.run().await?;
-            if let Some(retirement) = attempt.gate.retirement().filter(|_| has_rejoined) {
-                incarnation.vouched.get_or_init(|| retirement);
-            }
-            if has_rejoined && attempt.gate.saw_two_blank_disks() {
-                let roster = store.run(|store| store.roster(&store.log.view()?)).await?;
-                incarnation.doubted.get_or_init(|| roster);
-            }
-            Ok::<_, PeerError>(has_rejoined)
+            RejoinAttempt { gate, do_entries_fit: false, latest_copy, store, peers, set_phase }.run().await
         };
         match attempt.await {
             Ok(true) => return,
@@ -121,8 +111,10 @@ impl RejoinAttempt<'_> {
                         never = stay_known(peers) => match never {},
                     };
                 }
-                RejoinStep::Open if self.peers.settle() => return Ok(true),
-                RejoinStep::Open | RejoinStep::BeginAgain => return Err(PeerError::Unexpected),
+                RejoinStep::Open(met) => {
+                    return self.peers.settle(met).then_some(true).ok_or(PeerError::Unexpected);
+                }
+                RejoinStep::BeginAgain => return Err(PeerError::Unexpected),
             }
         }
     }
@@ -133,31 +125,26 @@ impl RejoinAttempt<'_> {
     }
 
     /// Returns whether all of `awaited` that are needed gave an answer that counts.
-    async fn survey(&mut self, mut awaited: Vec<CoordinatorId>) -> bool {
+    async fn survey(&mut self, awaited: Vec<CoordinatorId>) -> bool {
         let (peers, had_enough) = (self.peers, self.gate.has_enough());
         let mut replies: FuturesUnordered<_> =
             awaited.iter().map(|&peer| async move { (peer, peers.survey(peer).await) }).collect();
         let (mut silent, mut unready, mut disagreeing) = (Vec::new(), Vec::new(), BTreeMap::new());
-        while !awaited.is_empty()
-            && let Some((peer, reply)) = replies.next().await
-        {
+        while let Some((peer, reply)) = replies.next().await {
             match reply {
                 Ok(survey) => unready.extend((!self.gate.handle_survey(peer, survey)).then_some(peer)),
                 Err(PeerError::Wire(WireError::Disagreement(how))) => drop(disagreeing.insert(peer, how)),
                 Err(_) => silent.push(peer),
             }
-            if self.gate.has_enough() != had_enough {
+            if self.gate.has_enough() != had_enough || self.gate.is_void() {
                 return true;
             }
-            awaited.retain(|&other| other != peer && self.gate.skipped() != Some(other));
         }
-        let is_needed = |peer: &CoordinatorId| self.gate.skipped() != Some(*peer);
-        if let Some((peer, disagreement)) = disagreeing.into_iter().find(|(peer, _)| is_needed(peer)) {
+        if let Some((peer, disagreement)) = disagreeing.pop_first() {
             (self.set_phase)(LedgerPhase::Disagreeing { peer, disagreement });
             sleep(STALL_INTERVAL).await;
             return false;
         }
-        silent.retain(is_needed);
         // Those that are not ready are most likely waiting for the silent ones too.
         let mut waiting_for = if silent.is_empty() { unready } else { silent };
         if waiting_for.is_empty() {

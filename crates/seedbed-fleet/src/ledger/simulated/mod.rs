@@ -22,7 +22,7 @@ use super::CommandResult;
 use super::history::HistorySummary;
 use super::raft::Promises;
 use super::raft_types::{Ballot, LogId, RaftEntry, Vote, founding_entry, position_of};
-use super::ranks::{Known, Rank, Ranks};
+use super::ranks::{Credentials, Rank, Ranks, are_strangers};
 use super::rejoin::gate::{RejoinGate, RejoinStep};
 use super::store::log::{DiskIdentity, LogStore};
 use super::stored::FORMAT;
@@ -36,7 +36,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 #[derive(Debug)]
 pub struct PeerMessage {
     from: CoordinatorId,
-    known: Known,
+    credentials: Credentials,
     cluster: ClusterIdentity,
     body: Body,
 }
@@ -134,7 +134,7 @@ impl Replica {
         {
             return None;
         }
-        let mut ranks = Ranks::new(id, Rank { number: 0, process: incarnation });
+        let mut ranks = Ranks::new(id, Rank { process: incarnation, ..Rank::default() });
         ranks.remember(&view.ranks().unwrap());
         ranks.renew(incarnation);
         store.save_ranks(&ranks.to_remember()).unwrap();
@@ -191,10 +191,16 @@ impl Replica {
         }
     }
 
-    pub fn receive(&mut self, PeerMessage { from, known, cluster, body }: PeerMessage, now: Instant) {
+    pub fn receive(&mut self, PeerMessage { from, credentials, cluster, body }: PeerMessage, now: Instant) {
+        let known = credentials.known.clone();
         if cluster != self.cluster || known.of(from) < self.ranks.known().of(from) {
             return;
         }
+        let is_a_stranger = are_strangers((self.id, &self.ranks.credentials()), (from, &credentials));
+        assert!(
+            !is_a_stranger || known.of(self.id) < self.ranks.own(),
+            "no process is replaced while it lives"
+        );
         if !self.ranks.known().covers(&known) {
             self.ranks.learn(&known);
             assert!(!self.ranks.is_outranked(), "only the latest process of a coordinator lives");
@@ -208,7 +214,7 @@ impl Replica {
                 if let Some(gate) = self.gate_that_asked(from, question) {
                     let had_enough = gate.has_enough();
                     gate.handle_survey(from, *survey);
-                    if gate.has_enough() != had_enough {
+                    if gate.has_enough() != had_enough || gate.is_void() {
                         self.rejoining.iter_mut().for_each(|it| it.asked.clear());
                     }
                     self.surveyed.insert(from, known.of(from));
@@ -257,7 +263,8 @@ impl Replica {
                 self.raise_vote(vote);
                 self.rejoin(now);
             }
-            RejoinStep::Open => {
+            RejoinStep::Open(met) => {
+                self.ranks.settle(met);
                 self.store
                     .save_identity(&DiskIdentity { format: FORMAT, cluster: self.cluster.clone() })
                     .unwrap();
@@ -279,7 +286,7 @@ impl Replica {
     fn send(&mut self, to: CoordinatorId, body: Body) {
         let message = PeerMessage {
             from: self.id,
-            known: self.ranks.known().clone(),
+            credentials: self.ranks.credentials(),
             cluster: self.cluster.clone(),
             body,
         };
@@ -295,20 +302,19 @@ impl Replica {
     }
 
     fn report(&self) -> DiskReport {
-        DiskReport { vote: self.vote, last: self.last(), blank: self.is_blank, ..DiskReport::default() }
+        DiskReport { vote: self.vote, last: self.last(), blank: self.is_blank }
     }
 
     fn survey(&self) -> DiskSurvey {
         let mut history = HistorySummary::default();
         self.log.iter().filter_map(position_of).for_each(|write| history.extend_to(write));
-        history.applied = self.log[..self.committed].iter().rev().find_map(position_of).unwrap_or_default();
+        history.saved = self.log[..self.committed].iter().rev().find_map(position_of).unwrap_or_default();
         let is_surveyed = |peer: &_| self.surveyed.get(peer) == Some(&self.ranks.known().of(*peer));
         DiskSurvey {
-            rank: self.ranks.own(),
+            credentials: self.ranks.credentials(),
             report: self.report(),
             history,
             runs: self.has_rejoined(),
-            vouches: false,
             has_surveyed_everyone: self.peers().iter().all(is_surveyed),
         }
     }

@@ -17,7 +17,7 @@ use super::settings::Values;
 use crate::ledger::machine::rows::Rows;
 use crate::ledger::machine::rows::{Changes, Key};
 use crate::ledger::raft_types::{LogId, RaftEntry, Vote, payload_bytes};
-use crate::ledger::ranks::{Known, Remembered};
+use crate::ledger::ranks::Remembered;
 use crate::ledger::roster::Roster;
 use crate::ledger::store_error::StoreError;
 use crate::ledger::stored::FORMAT;
@@ -85,14 +85,9 @@ fn revocations_key() -> Key<Vec<Revocation>> {
     Key::new(8)
 }
 
-/// The highest rank of each coordinator, so that an old address brings no replaced process back. Up to format 5, row 7 listed
-/// those processes instead, and it is left unread.
-fn known_key() -> Key<Known> {
-    Key::new(9)
-}
-
-fn rank_number_key() -> Key<u64> {
-    Key::new(10)
+/// The highest rank of each coordinator. Rows 7, 9 and 10 had its forerunners up to format 6, and are left unread.
+fn ranks_key() -> Key<Remembered> {
+    Key::new(11)
 }
 
 /// The open log. Only one task at a time may change its entries or its vote.
@@ -201,10 +196,7 @@ impl<S: Storage> LogStore<S> {
     }
 
     pub fn save_ranks(&self, ranks: &Remembered) -> Result<(), StoreError> {
-        self.change(|changes| {
-            changes.put(known_key(), &ranks.accepted);
-            changes.put(rank_number_key(), &ranks.highest_number);
-        })
+        self.change(|changes| changes.put(ranks_key(), ranks))
     }
 
     pub fn save_generation(&self, generation: u64) -> Result<(), StoreError> {
@@ -273,10 +265,7 @@ impl<V: Rows> LogView<V> {
     }
 
     pub fn ranks(&self) -> Result<Remembered, StoreError> {
-        Ok(Remembered {
-            accepted: self.rows().row(&known_key())?.unwrap_or_default(),
-            highest_number: self.rows().row(&rank_number_key())?.unwrap_or_default(),
-        })
+        Ok(self.rows().row(&ranks_key())?.unwrap_or_default())
     }
 
     pub fn rosters(&self) -> Result<Vec<Roster>, StoreError> {

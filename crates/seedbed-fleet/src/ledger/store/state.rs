@@ -1,8 +1,7 @@
 //! The state machine's rows, on disk.
 //!
 //! The state is its own snapshot: a view of it, streamed row by row. It is not synced as it is written, since
-//! the log can always rebuild what is missing, but it is synced before the log is purged, and at each leader's first
-//! write.
+//! the log can always rebuild what is missing, but it is synced before the log is purged.
 //!
 //! A row's checksum cannot show that the row itself is gone, which a damaged journal can cause without any
 //! error. So the state keeps the sum of all its rows' checksums, and compares it whenever it reads them all:
@@ -30,7 +29,7 @@ use crate::ledger::disk_space::{StateSize, space_taken_by};
 use crate::ledger::machine::StateMachine;
 use crate::ledger::machine::rows::{Key, Rows, Scan};
 use crate::ledger::machine::schema::tag;
-use crate::ledger::raft_types::{Ballot, RaftEntry, SnapshotMeta, StoredMembership, position_of};
+use crate::ledger::raft_types::{RaftEntry, SnapshotMeta, StoredMembership};
 use crate::ledger::record::Position;
 use crate::ledger::store_error::StoreError;
 use crate::ledger::stored::storable::Storable;
@@ -85,8 +84,6 @@ pub struct StateStore {
     findings: Mutex<[Option<Finding>; TREES.len()]>,
     /// Each snapshot has a clone.
     snapshots: Arc<()>,
-    /// The leader that made the latest write to be synced as it was applied.
-    synced_leader: Mutex<Option<Ballot>>,
     directory: Directory,
 }
 
@@ -123,18 +120,9 @@ impl StateStore {
         let path = super::layout::state(root, generation);
         let database = Database::open(&path, &TREES, Durability::Later, open.clone())?;
         let directory = Directory { path, keep: AtomicBool::new(true), _open: open };
-        let (removed_bytes, findings, snapshots, synced_leader) = Default::default();
+        let (removed_bytes, findings, snapshots) = Default::default();
         let freed_at = StateView(database.view()).head()?.index().into();
-        Ok(StateStore {
-            database,
-            generation,
-            removed_bytes,
-            freed_at,
-            findings,
-            snapshots,
-            synced_leader,
-            directory,
-        })
+        Ok(StateStore { database, generation, removed_bytes, freed_at, findings, snapshots, directory })
     }
 
     /// Decides whether this generation stays on disk after it is dropped.
@@ -338,12 +326,6 @@ impl StateStore {
         }
         writes.insert(head_key().bytes, Some(head.encode()));
         self.database.write(writes, Durability::Later)?;
-        // If the cluster has lost history, an applied write of the new one is what shows that a returning disk is from
-        // the old one. So a leader's first write must outlast a power cut before anyone hears that it is saved.
-        let leader = entries.iter().rfind(|entry| position_of(entry).is_some()).map(|it| it.log_id.leader_id);
-        if leader.is_some() && std::mem::replace(&mut *self.synced_leader.lock().unwrap(), leader) != leader {
-            self.sync()?;
-        }
         Ok(answers)
     }
 

@@ -19,12 +19,13 @@ use serde::{Deserialize, Serialize};
 
 pub use self::v1::row_length;
 use super::command::Command;
+use super::record::Position;
 use super::store_error::StoreError;
 pub use storable::Storable;
 use storable::{TAGGED, unreadable};
 
 /// Raised whenever an older release could misread the rows or commands. Every older format still opens.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
 
 /// The commands of a log entry since format 3. Format 2 stored a bare list, so its reader refuses this.
 #[derive(Serialize, Deserialize)]
@@ -37,8 +38,28 @@ struct Write<C> {
 const COMPRESSED_COMMANDS_MIN: usize = 8;
 const COMPRESSION_LEVEL: i32 = -1;
 
+/// Since format 7, a log entry may begin with this and a position. MessagePack and zstd never begin with its last byte.
+const SAVED: &[u8] = &[0x80, 0x00, 0xc1];
+
+/// Puts the position of a committed write before encoded commands, where it can be read without decoding them.
+pub fn after_saved(saved: Position, commands: &[u8]) -> Bytes {
+    [SAVED, &saved.index.to_le_bytes(), &saved.incarnation.to_le_bytes(), commands].concat().into()
+}
+
+/// Undoes [`after_saved`].
+pub fn split_saved(encoded: &[u8]) -> (Option<Position>, &[u8]) {
+    let split = || {
+        let (index, rest) = encoded.strip_prefix(SAVED)?.split_first_chunk()?;
+        let (incarnation, commands) = rest.split_first_chunk()?;
+        let [index, incarnation] = [*index, *incarnation].map(u64::from_le_bytes);
+        Some((Some(Position { index, incarnation }), commands))
+    };
+    split().unwrap_or((None, encoded))
+}
+
 /// The size of a log entry's commands, or what it would be if they were not compressed.
 pub fn commands_size(encoded: &[u8]) -> usize {
+    let (_, encoded) = split_saved(encoded);
     let content =
         encoded.strip_prefix(TAGGED).and_then(|it| zstd::zstd_safe::get_frame_content_size(it).ok()?);
     content.map_or(encoded.len(), |bytes| TAGGED.len() + bytes as usize)
@@ -56,6 +77,7 @@ impl Storable for Vec<Command> {
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
+        let (_, bytes) = split_saved(bytes);
         let write = match bytes.strip_prefix(TAGGED) {
             None => v1::commands(bytes).map(|commands| Write { format: 1, commands }),
             // This is how MessagePack begins a small map.
@@ -146,4 +168,21 @@ fn started_jobs_are_read_by_name_from_format_3_and_by_position_since() {
     assert!(matches!(&**old, Command::RunningByName(read) if *read == jobs));
     let new = Vec::<Command>::decode(&vec![Command::Running(jobs.clone())].encode()).unwrap();
     assert!(matches!(&new[..], [Command::Running(read)] if *read == jobs));
+}
+
+#[test]
+fn the_protocols_and_the_data_format_rise_with_the_version_of_the_files_that_they_carry() {
+    use crate::wire::Service::*;
+
+    // The version of traces and artifacts, the data format, and the protocols. Add a row in which all of them are higher.
+    let releases = [[6, 6, 7], [7, 7, 8]];
+    assert!(releases.windows(2).all(|pair| pair[0].iter().zip(pair[1]).all(|(&old, new)| old < new)));
+    let [files, data, protocols] = *releases.last().unwrap();
+    let readable = seedbed_format::DecodeError::Version(0).to_string();
+    assert!(readable.contains(&format!(" to {files};")), "{readable}");
+    assert!(FORMAT >= data);
+    for service in [Peer, Work, Sweeps, Forward, Forwarded] {
+        let (_, number) = str::from_utf8(service.protocol()).unwrap().split_once('/').unwrap();
+        assert!(number.parse::<u32>().unwrap() >= protocols, "{service:?}");
+    }
 }

@@ -10,9 +10,9 @@ use tokio::task::JoinSet;
 use super::cluster::{Cluster, soon};
 use crate::config::Membership;
 use crate::ledger::LedgerPhase;
-use crate::ledger::peers::{PeerReply, PeerRequest, Stamped};
+use crate::ledger::peers::{AddressCheck, PeerReply, PeerRequest, Stamped};
 use crate::ledger::raft_types::{Ballot, LogId, Vote, VoteRequest, VoteResponse};
-use crate::ledger::ranks::{Known, Rank};
+use crate::ledger::ranks::{Credentials, Known, Rank};
 use crate::ledger::survey::DiskSurvey;
 use crate::wire::{Connection, CoordinatorId, Endpoint, Service, WireError};
 
@@ -31,7 +31,7 @@ struct PlayedPeers {
 
 impl PlayedPeers {
     fn new(cluster: &Cluster, process: u64, answer: Answer) -> PlayedPeers {
-        let rank = Rank { number: u64::MAX / 2, process };
+        let rank = Rank { number: u64::MAX / 2, process, ..Rank::default() };
         let (mut file, mut listeners) = (cluster.membership(3), JoinSet::new());
         for (id, address) in (1..=2).zip(&mut file.coordinators) {
             let endpoint = Endpoint::new(&cluster.membership(id)).unwrap();
@@ -60,7 +60,11 @@ impl PlayedPeers {
 }
 
 pub fn stamp<T>(id: CoordinatorId, rank: Rank, message: T) -> Stamped<T> {
-    Stamped { known: Known([(id, rank)].into()), message, slack: Duration::ZERO }
+    Stamped {
+        credentials: Credentials { known: Known([(id, rank)].into()), met: None },
+        message,
+        slack: Duration::ZERO,
+    }
 }
 
 /// Plays a process of coordinator `id` that has rejoined.
@@ -71,10 +75,22 @@ pub async fn serve(
     answer: Answer,
 ) -> Result<(), WireError> {
     loop {
-        let message = match connection.recv::<Stamped<PeerRequest>>().await?.message {
-            PeerRequest::Identify | PeerRequest::CheckAddress => PeerReply::Identified,
+        let Stamped { credentials, message, .. } = connection.recv::<Stamped<PeerRequest>>().await?;
+        let message = match message {
+            PeerRequest::Identify => PeerReply::Identified,
+            PeerRequest::CheckAddress => PeerReply::AddressChecked(AddressCheck {
+                is_reached: true,
+                runs: true,
+                highest: Rank::default(),
+            }),
             PeerRequest::Survey => {
-                PeerReply::Surveyed(DiskSurvey { rank, runs: true, ..DiskSurvey::default() }, Vec::new())
+                let mut known = credentials.known;
+                known.0.insert(id, rank);
+                let credentials = Credentials { known, met: None };
+                PeerReply::Surveyed(
+                    DiskSurvey { credentials, runs: true, ..DiskSurvey::default() },
+                    Vec::new(),
+                )
             }
             request => answer(request),
         };

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -18,7 +17,7 @@ use super::{SWEEP, begin, pass, trace_of};
 use crate::config::{self, CoordinatorConfig, Layout, Membership};
 use crate::ledger::backup_offer::BackupOffer;
 use crate::ledger::*;
-use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint, Listener, Reloader, Role, Service};
+use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint, Listener, Role, Service};
 
 pub const RUNS: u64 = 1_000_000;
 /// Turns a hang into a failure. No test is meant to come near it.
@@ -59,7 +58,6 @@ impl Cuts {
 pub struct Cluster {
     pub settings: LedgerSettings,
     memberships: Vec<Membership>,
-    reloaders: Mutex<BTreeMap<CoordinatorId, Reloader>>,
     running: Running,
     cut_off: watch::Sender<Cuts>,
     _listeners: JoinSet<()>,
@@ -109,15 +107,7 @@ impl Cluster {
             (1..).zip(sockets).map(|(id, socket)| accept(id, socket, running.clone(), cut_off.clone()));
         let _listeners = listeners.collect();
         let settings = LedgerSettings { log_kib, ..LedgerSettings::default() };
-        let cluster = Cluster {
-            settings,
-            memberships,
-            reloaders: Mutex::default(),
-            running,
-            cut_off,
-            _listeners,
-            directory,
-        };
+        let cluster = Cluster { settings, memberships, running, cut_off, _listeners, directory };
         for id in cluster.ids() {
             Ledger::init(&cluster.data(id), &identity("test", coordinators)).unwrap();
             cluster.start(id);
@@ -168,16 +158,18 @@ impl Cluster {
     /// Starts a coordinator whose file has been edited to say `membership`.
     pub fn start_with(&self, id: CoordinatorId, data: PathBuf, membership: &Membership) -> Ledger {
         let config = LedgerConfig { cluster: "test".into(), id, data, settings: self.settings.clone() };
-        let endpoint = Endpoint::new(membership).unwrap();
-        self.reloaders.lock().unwrap().insert(id, endpoint.reloader());
-        let ledger = Ledger::start(config, endpoint);
-        self.running.send_modify(|running| drop(running.insert(id, ledger.clone())));
+        let ledger = Ledger::start(config, Endpoint::new(membership).unwrap());
+        self.give_address_to(id, &ledger);
         ledger
+    }
+
+    pub fn give_address_to(&self, id: CoordinatorId, ledger: &Ledger) {
+        self.running.send_modify(|running| drop(running.insert(id, ledger.clone())));
     }
 
     /// Makes the running coordinator `id` read a file that says `membership`.
     pub fn edit_file(&self, id: CoordinatorId, membership: &Membership) {
-        self.reloaders.lock().unwrap()[&id].reload(membership).unwrap();
+        edit_file_of(&self.ledger(id), membership);
     }
 
     pub async fn stop(&self, id: CoordinatorId) {
@@ -212,6 +204,12 @@ impl Cluster {
     /// Cuts each of `ids` off from every peer, and heals all others.
     pub fn cut_off(&self, ids: &[CoordinatorId]) {
         self.cut_off.send_replace(Cuts { alone: ids.to_vec(), ..Cuts::default() });
+    }
+
+    /// Cuts everyone off, and returns once every connection has ended.
+    pub async fn cut_off_everyone(&self) {
+        self.cut_off(&Vec::from_iter(self.ids()));
+        soon("the connections to end", self.cut_off.closed()).await;
     }
 
     /// Cuts these pairs off from each other, and heals all others.
@@ -342,6 +340,10 @@ impl Cluster {
         };
         assert_eq!(soon("a follower's copy", read_own_copy).await, runs);
     }
+}
+
+pub fn edit_file_of(ledger: &Ledger, membership: &Membership) {
+    ledger.peers().endpoint.reloader().reload(membership).unwrap();
 }
 
 /// The runs that have a verdict, after checking each one's trace.

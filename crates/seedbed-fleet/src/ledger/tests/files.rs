@@ -166,7 +166,7 @@ impl Replaced {
         let mut connection = self.endpoint.connect(3, Service::Peer).await.unwrap();
         connection.send(&stamp(2, self.rank, PeerRequest::RollCall)).await.unwrap();
         let reply = connection.recv::<Stamped<PeerReply>>().await.unwrap();
-        matches!(reply.message, PeerReply::Refused) && reply.known.of(2) > self.rank
+        matches!(reply.message, PeerReply::Refused) && reply.credentials.known.of(2) > self.rank
     }
 }
 

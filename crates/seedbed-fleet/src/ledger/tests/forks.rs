@@ -1,10 +1,14 @@
 //! A disk from a lost history has rejoined, and then meets a leader of the new one.
 
+use std::fs;
+use std::path::PathBuf;
+
 use openraft::EntryPayload;
 
-use super::cluster::{Cluster, saved_runs, soon};
+use super::cluster::{Cluster, identity, saved_runs, soon};
 use super::pass;
-use crate::ledger::raft_types::{Proposal, RaftEntry};
+use crate::ledger::raft_types::{Ballot, LogId, Proposal, RaftEntry, Vote};
+use crate::ledger::store::Store;
 use crate::ledger::stored::Storable;
 use crate::ledger::*;
 
@@ -62,7 +66,59 @@ async fn entries_do_not_continue_another_history_that_has_the_same_terms() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "it shows an open bug, and `tests/open-bugs/expect AA26` runs it"]
+async fn a_later_disk_overwrites_no_verdict_although_its_holder_has_lost_what_it_applied() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    for id in cluster.ids() {
+        cluster.back_up(id).await;
+    }
+    let [holder, later, third] = cluster.roles().await;
+    cluster.assert_saved(holder, 10).await;
+    cluster.save(10..20).await;
+    let states = |data: PathBuf| {
+        let paths = fs::read_dir(data.join("ledger")).unwrap().map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| !path.ends_with("log")))
+    };
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+    }
+    // The holder's log is whole, and its state is as it was last synced.
+    for (unsynced, synced) in states(cluster.data(holder)).iter().zip(states(cluster.backup(holder))) {
+        fs::remove_dir_all(unsynced).unwrap();
+        fs::rename(synced, unsynced).unwrap();
+    }
+    // The others get disks from a history in which they had elected another leader.
+    for id in [later, third] {
+        cluster.roll_back(id);
+        let store =
+            Store::open(&cluster.data(id), &identity("test", 3), Default::default(), Default::default());
+        let (store, ballot) = (store.unwrap(), Ballot { term: 1000, node_id: later });
+        let log_id = LogId::new(ballot, store.log.view().unwrap().head.last.unwrap().index + 1);
+        store.log.save_vote(Vote::new(ballot.term, later)).unwrap();
+        store.log.append(&[RaftEntry { log_id, payload: EntryPayload::Blank }]).unwrap();
+    }
+
+    cluster.ids().for_each(|id| drop(cluster.start(id)));
+
+    let end = cluster.until(holder, |it| it.has_rejoined() || matches!(it, LedgerPhase::Forked { .. })).await;
+    assert!(matches!(end, LedgerPhase::Forked { applied_by, .. } if applied_by == holder), "{end}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_process_that_leads_again_repeats_no_position() {
+    let cluster = Cluster::new(3).await;
+    let [first, second, _] = cluster.roles().await;
+    let before = cluster.save(0..1).await;
+    for (from, to) in [(first, second), (second, first)] {
+        cluster.until_heard(to).await;
+        cluster.ledger(from).make_way_for(to).await;
+        cluster.until(to, |phase| matches!(phase, LedgerPhase::Leading { .. })).await;
+    }
+
+    assert_ne!(cluster.save(1..2).await.incarnation, before.incarnation);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_copy_that_refused_a_sweep_which_the_others_took_comes_to_hold_it() {
     let (cluster, sweep) = (Cluster::new(3).await, SweepId(8));
     cluster.save(0..1).await;
@@ -82,8 +138,15 @@ async fn a_copy_that_refused_a_sweep_which_the_others_took_comes_to_hold_it() {
         cluster.assert_saved(id, 1).await;
     }
 
-    let holds =
-        async |id| cluster.ledger(id).read_local(move |view| Ok(view.sweep(sweep).is_ok())).await.unwrap();
-    assert!(holds(1).await && holds(2).await);
-    assert!(holds(3).await, "the copies still differ");
+    for id in cluster.ids() {
+        let ledger = cluster.ledger(id);
+        let holds = async {
+            while ledger.read_local(move |view| view.sweep(sweep)).await.is_err() {
+                tokio::task::yield_now().await
+            }
+        };
+        soon("the copies to be the same", holds).await;
+    }
+    cluster.save(1..2).await;
+    cluster.assert_saved(3, 2).await;
 }

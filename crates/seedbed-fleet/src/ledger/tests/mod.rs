@@ -1,5 +1,6 @@
 //! Whole ledgers on real disks and sockets, in one process; and the sample commands that all tests share.
 
+mod absent;
 mod ballots;
 pub mod cluster;
 mod damage;
@@ -12,8 +13,8 @@ mod outgrown;
 mod owners;
 mod races;
 mod released;
+mod replaced;
 mod restarts;
-mod retirement;
 mod room;
 mod running;
 mod samples;

@@ -3,7 +3,7 @@
 use super::cluster::{Cluster, soon};
 use super::pass;
 use super::space::poll_until;
-use crate::ledger::ranks::Rank;
+use crate::ledger::ranks::{Credentials, Rank};
 use crate::ledger::*;
 use crate::wire::{CoordinatorId, Endpoint};
 
@@ -118,11 +118,12 @@ async fn an_empty_disk_rejoins_although_its_predecessors_clock_was_ahead() {
     for coordinators in [3, 5] {
         let cluster = Cluster::new(coordinators).await;
         cluster.save(0..10).await;
-        let (peers, ahead) = (cluster.ledger(1).peers(), Rank { number: u64::MAX / 2, process: 0 });
-        let mut known = peers.known();
+        let peers = cluster.ledger(1).peers();
+        let (mut known, ahead) =
+            (peers.known(), Rank { number: u64::MAX / 2, process: 0, ..peers.rank_of(2) });
         known.0.insert(2, ahead);
         // Coordinator 2 runs, and hears of that predecessor only now.
-        peers.admit(3, &known).await.unwrap();
+        peers.admit(3, &Credentials { known, met: None }).await.unwrap();
         soon("a new rank", poll_until(|| peers.rank_of(2) > ahead)).await;
         cluster.assert_saved(2, 10).await;
         cluster.stop(2).await;
@@ -165,6 +166,7 @@ async fn a_replaced_machine_that_boots_again_does_not_oust_its_replacement_throu
     cluster.start_with(d, cluster.data(d), &old_file);
     cluster.until(d, LedgerPhase::has_rejoined).await;
     let (replacement, settings) = (cluster.ledger(e), cluster.settings.clone());
+    let rank = replacement.peers().rank_of(e);
 
     let config = LedgerConfig { cluster: "test".into(), id: e, data: cluster.backup(e), settings };
     let old = Ledger::start(config, endpoint);
@@ -179,6 +181,7 @@ async fn a_replaced_machine_that_boots_again_does_not_oust_its_replacement_throu
         assert!(matches!(soon("the fence", old.stopped()).await, StopReason::Fenced { .. }));
         cluster.save(10..20).await;
         cluster.assert_saved(e, 20).await;
+        assert_eq!(replacement.peers().rank_of(e), rank, "it has had to rejoin");
     };
     tokio::select! {
         () = story => {}

@@ -1,8 +1,8 @@
 //! An abstract Raft cluster, with bad disks, late requests, wrong addresses and replaced processes that live on.
 //!
 //! Each action is atomic, and stands for one message handled or one durable write. Requests can outlive their
-//! sender, and a copy can lose its source or crash between any two writes. Time is not modelled, so any coordinator
-//! may be retired at any moment.
+//! sender, and a copy can lose its source or crash between any two writes. Time is not modelled, so an earlier
+//! release may have retired a coordinator at any moment.
 //!
 //! Any number of disks may be bad. A committed entry is written off only when no disk holds a copy of it.
 
@@ -57,13 +57,13 @@ pub enum ModelAction {
         to: Slot,
         length: usize,
     },
-    /// Calls `to`, and as leader notes its answer to the roll call. While it rejoins, this only makes it known to `to`.
+    /// Calls `to`. While it rejoins, this makes it known to `to`.
     CallRoll {
         to: Slot,
     },
-    /// Ends a leader's roll call, and proposes what follows from it.
+    /// A leader takes a retired coordinator back, or retires one as an earlier release could.
     ChangeVoters {
-        is_overdue: bool,
+        may_retire: bool,
     },
     BackUp,
     Restart(RestartDisk),
@@ -94,7 +94,7 @@ pub enum BrokenPromise {
     VoteBehindLog,
     /// Faults have stopped, yet the cluster does not become whole and commit.
     Stuck,
-    /// One coordinator is dead, and the others cannot restart in turn.
+    /// The coordinators, or of five those beside a dead one, cannot restart in turn.
     RestartStalls,
 }
 
@@ -104,7 +104,6 @@ pub struct Tally {
     pub double_faults: u64,
     pub written_off: u64,
     pub snapshots_installed: u64,
-    pub skips: u64,
     pub promotions: u64,
     /// Rejoins from running peers, which skipped the others.
     pub partial_surveys: u64,
@@ -134,15 +133,19 @@ pub struct ClusterModel {
     pub tally: Tally,
     in_flight: Option<(Slot, ModelRequest)>,
     elections: u32,
-    shortcut: Option<Shortcut>,
+    pub shortcut: Option<Shortcut>,
 }
 
 impl ClusterModel {
     pub fn new(size: usize, shortcut: Option<Shortcut>) -> ClusterModel {
-        let rank = |id| Rank { number: 0, process: id };
+        let rank = |id| Rank { number: 1, process: id, ..Rank::default() };
         let known = Known((1..).take(size).map(|id| (id, rank(id))).collect());
         let disk = ModelDisk { log: vec![FOUNDING], known, ..ModelDisk::default() };
-        let founder = |id| ModelProcess::new(id, rank(id), disk.clone());
+        let founder = |id| {
+            let mut founder = ModelProcess::new(id, rank(id), disk.clone());
+            founder.ranks.settle(disk.known.clone());
+            founder
+        };
         ClusterModel {
             size,
             processes: (1..).take(size).map(founder).collect(),
@@ -230,9 +233,9 @@ impl ClusterModel {
             }
             ModelAction::Purge if running => own.disk.purged = own.disk.applied,
             ModelAction::Rejoin { to, length } => self.rejoin(slot, to, length),
-            ModelAction::CallRoll { to } if running => self.call_roll(slot, to),
+            ModelAction::CallRoll { to } if running => _ = self.meet(slot, to),
             ModelAction::CallRoll { to } => _ = self.reach(slot, to),
-            ModelAction::ChangeVoters { is_overdue } => self.change_voters(slot, is_overdue),
+            ModelAction::ChangeVoters { may_retire } => self.change_voters(slot, may_retire),
             ModelAction::Readdress { to } => self.readdress(slot, to),
             _ if is_replaced => {}
             ModelAction::BackUp => self.backups[slot] = own.disk.clone(),
@@ -292,6 +295,9 @@ impl ClusterModel {
     fn send(&mut self, slot: Slot, to: Slot, length: usize) {
         let (peer, rank) = (self.processes[to].id, self.rank(to));
         let Some(request) = self.request(slot, to, length).filter(|it| it.from != peer) else { return };
+        if self.part_strangers(slot, to) {
+            return;
+        }
         let is_served = self.admit(to, request.from, &request.known) && self.is_running(to);
         if is_served && self.processes[to].is_contradicted_by(&request) {
             return self.survey_again(to);
@@ -414,7 +420,7 @@ impl ClusterModel {
         let bad = own.bad || with != RestartDisk::Intact;
         let wrong_addresses = own.wrong_addresses.clone();
         self.clock += 1;
-        let rank = Rank { number: self.clock, process: self.clock };
+        let rank = Rank { number: self.clock, process: self.clock, ..Rank::default() };
         let started = ModelProcess { bad, wrong_addresses, ..ModelProcess::new(own.id, rank, disk) };
         let stopped = std::mem::replace(own, started);
         self.write_off();

@@ -59,7 +59,7 @@ impl ModelDisk {
     }
 
     pub fn report(&self) -> DiskReport {
-        DiskReport { vote: self.vote, last: last_id(&self.log), blank: self.blank, roster: self.roster() }
+        DiskReport { vote: self.vote, last: last_id(&self.log), blank: self.blank }
     }
 
     /// The part of a survey's answer that comes from the disk.
@@ -68,7 +68,7 @@ impl ModelDisk {
             |index: usize| Position { index: index as u64, incarnation: self.log[index].election.into() };
         let mut history = HistorySummary::default();
         (0..self.log.len()).for_each(|index| history.extend_to(position(index)));
-        history.applied = self.applied.checked_sub(1).map(position).unwrap_or_default();
+        history.saved = self.applied.checked_sub(1).map(position).unwrap_or_default();
         DiskSurvey { report: self.report(), history, ..DiskSurvey::default() }
     }
 

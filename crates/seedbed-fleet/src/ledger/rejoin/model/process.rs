@@ -8,8 +8,7 @@ use crate::ledger::raft::Promises;
 use crate::ledger::raft_types::Ballot;
 use crate::ledger::ranks::{Known, Rank, Ranks};
 use crate::ledger::rejoin::gate::RejoinGate;
-use crate::ledger::roster::Roster;
-use crate::ledger::survey::{Attendance, DiskReport};
+use crate::ledger::survey::DiskReport;
 use crate::wire::CoordinatorId;
 
 /// History read from a peer and not yet stored.
@@ -33,9 +32,6 @@ pub struct Leading {
     /// How many entries each peer has acknowledged, and how many this leader has committed.
     pub acknowledged: BTreeMap<CoordinatorId, usize>,
     pub committed: usize,
-    /// The roll call so far: the answers, and those that had acknowledged the latest roster when they were asked.
-    pub answers: BTreeMap<CoordinatorId, Attendance>,
-    pub holders: BTreeSet<CoordinatorId>,
 }
 
 /// A candidate's or leader's request, with its log.
@@ -57,10 +53,6 @@ pub struct ModelProcess {
     pub wrong_addresses: BTreeMap<CoordinatorId, u64>,
     /// The rank with which each peer last answered a survey of this incarnation.
     pub surveyed: BTreeMap<CoordinatorId, Rank>,
-    /// The retirement for which a witness vouched when it rejoined.
-    pub vouched: Option<Roster>,
-    /// The roster with which it rejoined, if two disks were blank.
-    pub doubted: Option<Roster>,
     /// The vote with which it rejoined.
     pub spent_ballot: Option<Ballot>,
     /// The seal that it keeps in memory for a peer. Only shortcuts use it.
@@ -73,7 +65,7 @@ impl ModelProcess {
     /// A process that has met nobody yet.
     pub fn new(id: CoordinatorId, rank: Rank, disk: ModelDisk) -> ModelProcess {
         let mut ranks = Ranks::new(id, rank);
-        ranks.recall(&disk.known);
+        ranks.learn(&disk.known);
         ModelProcess {
             id,
             ranks,
@@ -82,8 +74,6 @@ impl ModelProcess {
             promises: Promises::default(),
             wrong_addresses: BTreeMap::new(),
             surveyed: BTreeMap::new(),
-            vouched: None,
-            doubted: None,
             spent_ballot: None,
             peers_seal: None,
             bad: false,

@@ -33,7 +33,7 @@ impl ClusterModel {
     /// Proposes whatever follows from a roll call that only `present` answer.
     pub fn roll_call(&mut self, slot: Slot, present: &[Slot]) -> Outcome {
         present.iter().try_for_each(|&to| self.step(slot, ModelAction::CallRoll { to }))?;
-        self.step(slot, ModelAction::ChangeVoters { is_overdue: false })
+        self.step(slot, ModelAction::ChangeVoters { may_retire: false })
     }
 
     /// Holds a roll call among `present`, who then receive and apply what follows from it.
@@ -69,7 +69,7 @@ impl ClusterModel {
     }
 
     /// With no more faults, everyone must rejoin and vote, and a leader must commit. After that, the others must
-    /// be able to restart in turn beside a dead coordinator.
+    /// be able to restart in turn, and of five beside a dead coordinator.
     pub fn check_progress(&mut self) -> Outcome {
         let everyone = Vec::from_iter(0..self.size);
         self.processes.iter_mut().for_each(|process| process.wrong_addresses.clear());
@@ -95,7 +95,8 @@ impl ClusterModel {
     }
 
     fn check_restarts_in_turn(&mut self, leader: Slot) -> Outcome {
-        let live: Vec<_> = (0..self.size).filter(|&slot| slot != (leader + 1) % self.size).collect();
+        let live: Vec<_> =
+            (0..self.size).filter(|&slot| self.size == 3 || slot != (leader + 1) % 5).collect();
         self.mistaken = None;
         self.change_with(leader, &live)?;
         for &slot in &live {

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use super::Shortcut;
 use super::cluster::{ClusterModel, Slot};
 use super::process::ModelProcess;
-use crate::ledger::ranks::{Known, Rank};
+use crate::ledger::ranks::{Known, Rank, are_strangers};
 use crate::wire::CoordinatorId;
 
 impl ClusterModel {
@@ -98,13 +98,33 @@ impl ClusterModel {
             !self.processes[slot].ranks.is_outranked()
                 && self.counts(slot, self.processes[other].id, self.rank(other))
         };
-        self.processes[a].id != self.processes[b].id && hears(a, b) && hears(b, a)
+        self.processes[a].id != self.processes[b].id
+            && hears(a, b)
+            && hears(b, a)
+            && !self.are_strangers(a, b)
+    }
+
+    fn are_strangers(&self, a: Slot, b: Slot) -> bool {
+        let [one, other] = [a, b].map(|slot| self.processes[slot].ranks.credentials());
+        // A shortcut would mostly make strangers, and so hide its own harm.
+        self.shortcut.is_none() && are_strangers((self.processes[a].id, &one), (self.processes[b].id, &other))
+    }
+
+    /// Returns whether two processes refuse each other as strangers. Both then rejoin.
+    pub fn part_strangers(&mut self, a: Slot, b: Slot) -> bool {
+        let counts = |slot, other: Slot| self.counts(slot, self.processes[other].id, self.rank(other));
+        if !self.are_strangers(a, b) || !counts(a, b) || !counts(b, a) {
+            return false;
+        }
+        self.survey_again(a);
+        self.survey_again(b);
+        true
     }
 
     /// Whether a call from `a` to `b` succeeds. A refusal tells the caller what `b` knows too.
     pub fn meet(&mut self, a: Slot, b: Slot) -> bool {
         let [id_of_a, id_of_b] = [a, b].map(|slot| self.processes[slot].id);
-        if id_of_a == id_of_b {
+        if id_of_a == id_of_b || self.part_strangers(a, b) {
             return false;
         }
         let is_served = self.admit(b, id_of_a, &self.told(a, b));

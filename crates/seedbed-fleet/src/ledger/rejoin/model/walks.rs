@@ -53,7 +53,7 @@ fn walk_from(mut model: ClusterModel, seed: u64) -> Result<ClusterModel, BrokenP
             7 => ModelAction::Rejoin { to, length },
             8 => ModelAction::BackUp,
             9 if reaches(&to) => ModelAction::CallRoll { to },
-            10 => ModelAction::ChangeVoters { is_overdue: random.bool() },
+            10 => ModelAction::ChangeVoters { may_retire: random.bool() },
             // Single actions alone seldom get through a whole retirement and promotion.
             11..=14 => {
                 match kind {
@@ -86,7 +86,6 @@ fn assert_rule_holds(size: usize, walks: u64) {
             total.double_faults += model.tally.double_faults;
             total.written_off += model.tally.written_off;
             total.snapshots_installed += model.tally.snapshots_installed;
-            total.skips += model.tally.skips;
             total.promotions += model.tally.promotions;
             total.partial_surveys += model.tally.partial_surveys;
             total.lapses += model.tally.lapses;
@@ -95,8 +94,8 @@ fn assert_rule_holds(size: usize, walks: u64) {
         assert_eq!(checked, Ok(()), "with seed {seed}");
     }
     println!("{size} coordinators, {walks} walks: {commits} commits, {total:?}");
-    let [skips, lapses] = if size == 3 { [total.skips; 2] } else { [total.partial_surveys, total.lapses] };
-    let rare = [total.snapshots_installed, skips, lapses, total.promotions];
+    let of_five = [total.partial_surveys, total.lapses].into_iter().filter(|_| size == 5);
+    let rare = Vec::from_iter(of_five.chain([total.snapshots_installed, total.promotions]));
     let reach_enough = commits > 3 * walks && total.double_faults > walks && total.written_off > 0;
     assert!(
         reach_enough && rare.iter().all(|&count| count > walks / 10),
@@ -175,7 +174,7 @@ fn the_rule_holds_in_a_long_search() {
 #[test]
 fn the_walks_catch_shortcuts() {
     use Shortcut::*;
-    let of_three = [NoVoteRestore, NoFloor, Timeout, NoSourceVote, OwnDisk, Uncommitted].map(|it| (3, it));
+    let of_three = [NoVoteRestore, NoFloor, Timeout, NoSourceVote].map(|it| (3, it));
     let of_five = [NoGossip, KeepPromises, NoFencing, TwoPeers, AnyPeers].map(|it| (5, it));
     for (size, shortcut) in of_three.into_iter().chain(of_five) {
         let caught = (0..100_000).find(|&seed| walk(size, Some(shortcut), seed).is_err());

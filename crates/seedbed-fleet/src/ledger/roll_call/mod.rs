@@ -1,15 +1,15 @@
-//! Retiring a dead coordinator of three and taking it back: the [`RollCall`]'s decisions, carried out on a real network.
+//! Asking every peer how it is, and carrying out the [`RollCall`]'s decisions on a real network.
 
 mod rule;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::Precondition;
 use openraft::{EntryPayload, LogIdOptionExt, ServerState};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 pub use self::rule::RollCall;
 use super::fit::CopyRoom;
@@ -24,12 +24,8 @@ use super::succession::{Candidate, Succession};
 use super::survey::{Attendance, Withheld};
 use crate::wire::CoordinatorId;
 
-/// How many roll calls fit into the silence after which a coordinator is retired.
-const ROLL_CALLS_PER_SILENCE: u32 = 40;
-/// Roll calls also spread revocations, and find a disk with room to lead.
-const INTERVAL_MAX: Duration = Duration::from_millis(500);
-/// A recall blocks restarts as a dead voter does, so it is undone when one such part of that silence has passed.
-const RECALLS_PER_SILENCE: u32 = 4;
+/// Roll calls spread revocations, and find a disk with room to lead.
+const INTERVAL: Duration = Duration::from_millis(500);
 
 /// Calls the roll for as long as this coordinator runs Raft, and changes the voters if it leads. Followers call it
 /// too, so that they can tell the leader whom they hear. A leader whose disk is low or slow [makes way](super::succession),
@@ -37,12 +33,10 @@ const RECALLS_PER_SILENCE: u32 = 4;
 ///
 /// Returns once this coordinator leads and [should step down](RollCall::is_out_of_touch), since too few can call it.
 pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &Raft) {
-    let (peers, silence) = (&replica.peers, replica.config.settings.retire_after());
-    let interval = INTERVAL_MAX.min(silence / ROLL_CALLS_PER_SILENCE);
-    let (mut latest, mut latest_since) = (Roster::default(), Instant::now());
+    let peers = &replica.peers;
     loop {
-        sleep(interval).await;
-        let leading = LeaderState::of(raft, peers.own_id);
+        sleep(INTERVAL).await;
+        let leading = LeaderState::of(raft);
         let mut answers = ask_everyone(peers).await;
         if answers.values().any(|answer| answer.is_copying) {
             // The peer may be copying from another coordinator, but it will ask a leader for what follows.
@@ -58,10 +52,7 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
             );
             peers.doubt();
         }
-        let Some(LeaderState { ballot, roster, holders, log_ends, applied_end }) = leading else { continue };
-        if std::mem::replace(&mut latest, roster) != roster {
-            latest_since = Instant::now();
-        }
+        let Some(LeaderState { ballot, roster, log_ends, applied_end }) = leading else { continue };
         let candidates = answers.iter().filter(|&(&id, it)| it.could_lead && roster.voters.includes(id));
         let candidates = candidates.map(|(&id, _)| Candidate {
             id,
@@ -80,9 +71,7 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
             continue;
         }
         answers.insert(peers.own_id, replica.attendance().await);
-        // Every voter must store the recall, even the slowest.
-        let is_overdue = latest_since.elapsed() > silence / RECALLS_PER_SILENCE + peers.slack();
-        let call = RollCall { coordinators, voters: roster.voters, holders, answers, is_overdue };
+        let call = RollCall { coordinators, voters: roster.voters, answers };
         if call.is_out_of_touch(peers.own_id) {
             return;
         }
@@ -97,15 +86,8 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
                 .await
                 .ok()
         });
-        match (changed.await, voters) {
-            (Err(_), _) => {}
-            (Ok(_), Voters::Retired(id)) => {
-                tracing::warn!("coordinator {id} is retired until it answers again")
-            }
-            (Ok(_), Voters::Recalled(id)) => {
-                tracing::info!("coordinator {id} answers again, and is recalled")
-            }
-            (Ok(_), Voters::Everyone) => tracing::info!("every coordinator votes again"),
+        if changed.await.is_ok() && voters == Voters::Everyone {
+            tracing::info!("every coordinator votes again");
         }
     }
 }
@@ -127,25 +109,22 @@ async fn has_shrunk_enough(replica: &Replica, incarnation: &Incarnation, leader:
 struct LeaderState {
     ballot: Ballot,
     roster: Roster,
-    holders: BTreeSet<CoordinatorId>,
     /// The index after the last entry that each is known to hold, and after the last that the leader has applied.
     log_ends: BTreeMap<CoordinatorId, u64>,
     applied_end: u64,
 }
 
 impl LeaderState {
-    fn of(raft: &Raft, own_id: CoordinatorId) -> Option<LeaderState> {
+    fn of(raft: &Raft) -> Option<LeaderState> {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
         let matched = metrics.replication.as_ref().filter(|_| metrics.state == ServerState::Leader)?;
         let roster = Roster::of_stored(&metrics.membership_config);
-        let holders = matched.iter().filter(|&(_, &last)| last >= roster.entry).map(|(&id, _)| id);
         Some(LeaderState {
             log_ends: matched.iter().map(|(&id, last)| (id, last.next_index())).collect(),
             applied_end: metrics.last_applied.next_index(),
             ballot: metrics.vote.leader_id,
             roster,
-            holders: holders.chain([own_id]).collect(),
         })
     }
 }

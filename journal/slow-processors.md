@@ -35,5 +35,5 @@ For `no-runaway`, the question was whether a thread at work keeps its node's str
 
 - Threads never compete for cores.
 - A thread that spins for 10 s fails even if it waits for a slow one. A loop that is mostly work is judged only when its node stops.
-- The kit excuses a busy node as it does a stalled or paused one, however short the work. So it judges whole requests only once the node is fast again.
+- The kit takes a thread's work for a stall wherever the order of inputs matters. See [what work excuses](what-work-excuses.md).
 - A busy plain node is not prompted, so a workload of prompts thins out under load.

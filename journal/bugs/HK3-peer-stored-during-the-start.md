@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** With workers, it looks at the whole table once it has the stream.
 
-**Test.** `a_peer_that_is_stored_during_the_start_is_reported` is the run that showed it, and failed without the fix. No scenario can script that stall, so an edit that changes the seed's run leaves the test with nothing to show.
+**Test.** `a_peer_that_is_stored_during_the_start_is_reported` gives the crate an executor that sleeps after each spawn, and fails without the fix. At first it was the run that showed the bug, until an edit of the adapter changed that run.

@@ -138,6 +138,8 @@ pub struct Effects {
     pub udp_ports: Option<Vec<u16>>,
     /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
     pub unread_since: Option<VirtualTime>,
+    /// Until when a UDP socket that has sent in this turn is not writable.
+    pub full_until: Option<VirtualTime>,
     /// Why the node's code stopped after its last effect, if it did not return.
     #[serde(with = "seedbed_format::encoding::tagged")]
     pub failure: Option<Box<Failure>>,
@@ -169,6 +171,7 @@ impl Effects {
             points,
             udp_ports: None,
             unread_since,
+            full_until: None,
             failure: None,
         } = *self
         else {
@@ -220,7 +223,7 @@ impl Effects {
         self.reliances = Default::default();
         (self.hears_resumptions, self.hears_calendar_steps, self.is_halted) = (false, false, false);
         (self.refusal, self.points, self.failure) = (None, PointCounts::NONE, None);
-        (self.unread_since, self.busy_time, self.udp_ports) = Default::default();
+        (self.unread_since, self.full_until, self.busy_time, self.udp_ports) = Default::default();
     }
 }
 

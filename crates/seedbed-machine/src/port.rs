@@ -121,6 +121,9 @@ pub trait Port: Driver {
     #[doc(hidden)]
     fn report_late_read(&mut self, arrived_at: VirtualTime);
 
+    /// Says that a UDP socket has queued so much for a narrow uplink that it is not writable until this time.
+    fn report_full_socket(&mut self, until: VirtualTime);
+
     /// Replaces a named value, which is durable at once. The name must never have been written in the usual way.
     #[doc(hidden)]
     fn write_durably(&mut self, name: &str, value: &[u8]);

@@ -179,6 +179,10 @@ impl Port for TurnPort<'_> {
         *since = arrived_at.min(*since);
     }
 
+    fn report_full_socket(&mut self, until: VirtualTime) {
+        self.effects.full_until = self.effects.full_until.max(Some(until));
+    }
+
     fn write_durably(&mut self, name: &str, value: &[u8]) {
         self.disk.write_durably(name, value);
     }

@@ -35,7 +35,7 @@ macro_rules! share {
 /// What the macros expand to.
 #[doc(hidden)]
 pub mod internal {
-    pub use crate::release::{Call, Change, call, decode, encode, encode_all, signature_of};
+    pub use crate::release::{Call, Change, bound, call, decode, encode, encode_all, signature_of};
     pub use crate::settings::Settings;
     pub use {seedbed, seedbed_secp256k1, tokio};
 }

@@ -2,9 +2,8 @@
 //!
 //! It retries no request and repairs nothing, so what the checks judge is the crate.
 
-use std::cell::RefCell;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use seedbed::discovery::{
@@ -15,10 +14,11 @@ use seedbed::{Link, Sim, Tokio, TokioNode};
 use seedbed_discv5::record::second_address;
 use seedbed_discv5::{Reporter, TableReporter};
 use tokio::sync::{Notify, watch};
+use tracing::Metadata;
 
 use crate::client::{Client, Own};
 use crate::release::{Change, Release};
-use crate::request_log::{REQUEST_LOG, is_failed_update, may_follow_update};
+use crate::request_log::{Line, REQUEST_LOG, sender, start_of_id};
 use crate::settings::{JOIN_INTERVAL, JOIN_PEERS};
 use crate::setup::{Setup, listening};
 
@@ -59,6 +59,7 @@ pub struct Adapter<C: Client> {
     reporter: Reporter<Self>,
     /// Where it listens.
     addresses: Arc<[SocketAddr]>,
+    table: Arc<Mutex<TableReporter<Self>>>,
     /// Signals a change to the table for which the crate has no event.
     unannounced: Arc<Notify>,
 }
@@ -70,6 +71,7 @@ impl<C: Client> Clone for Adapter<C> {
             link: self.link,
             reporter: self.reporter.clone(),
             addresses: self.addresses.clone(),
+            table: self.table.clone(),
             unannounced: self.unannounced.clone(),
         }
     }
@@ -82,25 +84,29 @@ impl<C: Client> TokioNode for Adapter<C> {
 
     async fn run(setup: Setup<C>, link: Link<Self>) {
         let reporter = Reporter::attach(link, &setup.identity, &setup.keyring);
-        let unannounced = Arc::new(Notify::new());
-        let signal = unannounced.clone();
-        let is_signal = if setup.workers == 0 { is_failed_update } else { may_follow_update };
-        reporter.read_log(REQUEST_LOG, is_signal, move || signal.notify_one());
-        if setup.workers == 0 {
-            return Self::serve(setup, link, reporter, unannounced).await;
+        let started = Arc::new(OnceLock::<Self>::new());
+        let (node, has_workers) = (started.clone(), setup.workers > 0);
+        let is_signal: fn(&Metadata<'_>) -> bool = match has_workers {
+            true => |line| Line::of(line).is_some(),
+            false => |line| Line::of(line).is_some_and(|line| line != Line::Answering),
+        };
+        reporter.read_log(REQUEST_LOG, is_signal, move |line| {
+            node.get().into_iter().for_each(|node| node.hear(line, has_workers))
+        });
+        if !has_workers {
+            return Self::serve(setup, link, reporter, &started).await;
         }
         // What `#[tokio::main]` does. It needs a thread of its own, since this one is in a runtime already.
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime =
             runtime.worker_threads(setup.workers).enable_all().build().expect("a runtime can be built");
-        let main =
-            std::thread::spawn(move || runtime.block_on(Self::serve(setup, link, reporter, unannounced)));
+        let main = std::thread::spawn(move || runtime.block_on(Self::serve(setup, link, reporter, &started)));
         main.join().expect("a panic ends the node");
     }
 }
 
 impl<C: Client<Release = R>, R: Release> Adapter<C> {
-    async fn serve(setup: Setup<C>, link: Link<Self>, reporter: Reporter<Self>, unannounced: Arc<Notify>) {
+    async fn serve(setup: Setup<C>, link: Link<Self>, reporter: Reporter<Self>, started: &OnceLock<Self>) {
         let config = setup.config();
         let addresses = listening(R::families(&config), link.address(), link.address_v6());
         reporter.use_fields(C::record(Own::new(&setup.identity, &addresses)));
@@ -110,26 +116,26 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
         reporter.follow_record(R::newer_records(&service));
         let mut events = R::start(&mut service).await;
 
-        let node =
-            Adapter { service: Arc::new(service), link, reporter, addresses: addresses.into(), unannounced };
-        let table = RefCell::new(TableReporter::new(link));
-        let report = |peer| {
-            let mut table = table.borrow_mut();
-            if !R::holds(&node.service, peer, table.reported(peer)) {
-                table.observe(peer, R::stored(&node.service, peer).map(|(_, record)| record));
-            }
-        };
+        let node = started.get_or_init(|| Adapter {
+            service: Arc::new(service),
+            link,
+            reporter,
+            addresses: addresses.into(),
+            table: Arc::new(Mutex::new(TableReporter::new(link))),
+            unannounced: Arc::default(),
+        });
+        let report = |peer| node.report(peer);
         let learn =
             |records: &[Record]| records.iter().filter_map(|record| node.add(record)).for_each(report);
         let look_at = |peer| {
-            let had_peers = !table.borrow().is_empty();
+            let had_peers = !node.table().is_empty();
             report(peer);
-            if had_peers && table.borrow().is_empty() && R::peers(&node.service).is_empty() {
+            if had_peers && node.table().is_empty() && R::peers(&node.service).is_empty() {
                 learn(&setup.bootnodes);
             }
         };
         let look_at_all = || {
-            let reported = table.borrow().peers();
+            let reported = node.table().peers();
             let is_new = |peer: &PeerId| reported.binary_search_by_key(&peer.0, |other| other.0).is_err();
             let others = R::peers(&node.service).into_iter().filter(is_new);
             reported.iter().copied().chain(others).for_each(look_at);
@@ -191,6 +197,43 @@ impl<C: Client<Release = R>, R: Release> Adapter<C> {
             }
         };
         tokio::join!(listen, obey, async { tokio::join!(watch, overhear, save) });
+    }
+
+    fn table(&self) -> MutexGuard<'_, TableReporter<Self>> {
+        self.table.lock().expect("a panic ends the boot")
+    }
+
+    /// Reports the peer's entry, if that has changed.
+    fn report(&self, peer: PeerId) {
+        let mut table = self.table();
+        if !R::holds(&self.service, peer, table.reported(peer)) {
+            table.observe(peer, R::stored(&self.service, peer).map(|(_, record)| record));
+        }
+    }
+
+    /// Acts on a line of the crate's log, in the task that is writing it.
+    fn hear(&self, event: &tracing::Event<'_>, has_workers: bool) {
+        let Some(line) = Line::of(event.metadata()) else { return };
+        match line {
+            Line::ReplyRead => sender(event).into_iter().for_each(|from| self.reporter.read_reply(from)),
+            Line::ReplyTaken | Line::LookupOver => {
+                self.reporter.hand_reply_to_lookup(line == Line::ReplyTaken)
+            }
+            // The entry may have changed since the adapter's own task last ran, and that would be lost.
+            Line::SessionBegun => {
+                let (start, peers) = (start_of_id(event).unwrap_or_default(), self.table().peers());
+                peers
+                    .into_iter()
+                    .filter(|peer| peer.0.starts_with(&start))
+                    .for_each(|peer| self.report(peer));
+            }
+            Line::FailedUpdate | Line::Answering => {}
+        }
+        // The crate announces a record that it has heard of before it stores that. So another thread may look too early.
+        if line == Line::FailedUpdate || (has_workers && [Line::ReplyTaken, Line::Answering].contains(&line))
+        {
+            self.unannounced.notify_one();
+        }
     }
 
     /// Offers a record to the table unless it holds one as new, which the crate would replace. Returns its id if so.

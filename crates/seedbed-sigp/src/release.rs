@@ -1,6 +1,6 @@
 //! Every use of the `discv5` crate. It is a macro, so that it is compiled against the client's own release or fork.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
 
 use alloy_rlp::{Decodable, Encodable, Header};
@@ -81,6 +81,15 @@ pub fn call<T: 'static, E>(
     Box::pin(async move { result.await.ok().map(records) })
 }
 
+/// What a node with this address binds. A client's wildcard is kept, since only such a socket survives a roam.
+pub fn bound(own: SocketAddr, is_wildcard: bool) -> SocketAddr {
+    match own {
+        SocketAddr::V4(_) if is_wildcard => (Ipv4Addr::UNSPECIFIED, own.port()).into(),
+        SocketAddr::V6(_) if is_wildcard => (Ipv6Addr::UNSPECIFIED, own.port()).into(),
+        _ => own,
+    }
+}
+
 /// Makes the crate's `Enr` of a record.
 pub fn decode<E: Decodable>(record: &[u8]) -> E {
     alloy_rlp::decode_exact(record).expect("the kit passes on only valid records")
@@ -126,7 +135,7 @@ macro_rules! release {
             use $crate::internal::seedbed::Families;
             use $crate::internal::seedbed::discovery::{PeerId, Query};
             use $crate::internal::tokio::sync::mpsc::Receiver;
-            use $crate::internal::{Call, Settings, Change, call, decode, encode, encode_all, signature_of};
+            use $crate::internal::{Call, Settings, Change, bound, call, decode, encode, encode_all, signature_of};
             use $($enr)::+::{CombinedKey, NodeId};
             use $($path)::+::{Config, Discv5, Enr, Event, ListenConfig, kbucket};
 
@@ -205,7 +214,15 @@ macro_rules! release {
 
                 fn new(mut config: Config, at: &[SocketAddr], record: &[u8], secret: [u8; 32]) -> Discv5 {
                     config.report_discovered_peers = true;
-                    config.listen_config = match *at {
+                    #[allow(unreachable_patterns)]
+                    let wildcards = match config.listen_config {
+                        ListenConfig::Ipv4 { ip, .. } => [ip.is_unspecified(); 2],
+                        ListenConfig::Ipv6 { ip, .. } => [ip.is_unspecified(); 2],
+                        ListenConfig::DualStack { ipv4, ipv6, .. } => [ipv4.is_unspecified(), ipv6.is_unspecified()],
+                        _ => [false; 2],
+                    };
+                    let at = Vec::from_iter(at.iter().map(|&own| bound(own, wildcards[usize::from(own.is_ipv6())])));
+                    config.listen_config = match at[..] {
                         [v4, SocketAddr::V6(v6)] => ListenConfig::from(v4).with_ipv6(*v6.ip(), v6.port()),
                         _ => at[0].into(),
                     };

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 
 use seedbed::discovery::{
     self, Digest, Event, Identity, LookupId, Origin, PeerId, PeerTag, Query, RecordTags, Reply, RequestId,
-    Ticket,
+    Ticket, WireEvent,
 };
 use seedbed::{Classifier, Label, Link, Linked};
 
@@ -42,6 +42,8 @@ struct State {
     /// The commanded requests that the implementation has not yet logged.
     unlogged: Vec<Commanded>,
     record: OwnRecord,
+    /// Where the reply came from that the implementation has just read, until it says what became of it.
+    read_from: Option<SocketAddr>,
 }
 
 impl State {
@@ -103,6 +105,7 @@ impl<T: Linked<Event = Event>> Reporter<T> {
             reads_log: false,
             unlogged: Vec::new(),
             record: OwnRecord::default(),
+            read_from: None,
         };
         let reporter = Reporter { link, identity: identity.clone(), state: Arc::new(Mutex::new(state)) };
         link.classify_with(reporter.clone());
@@ -110,31 +113,33 @@ impl<T: Linked<Event = Event>> Reporter<T> {
     }
 
     /// Takes the id of each commanded request from the implementation's log. The checks need it to pair a reply with
-    /// its answer. Call it before the node starts the threads that will write that log.
+    /// its answer. The log also shows which lookups were open when a request was made. Call it before the node starts the threads that will write that log.
     ///
     /// If the log stops giving ids, requests end without having started, and `request-ends-once` fails.
     pub fn read_request_ids(&self, log: RequestLog) {
-        self.read_log(log, |_| false, || {});
+        self.read_log(log, |_| false, |_| {});
     }
 
-    /// [`read_request_ids`](Self::read_request_ids), which also calls `signal` at each event that `is_signal` picks. A
+    /// [`read_request_ids`](Self::read_request_ids), which also calls `signal` with each event that `is_signal` picks. A
     /// boot can have only one listener to its log.
     pub fn read_log(
         &self,
         log: RequestLog,
         is_signal: fn(&tracing::Metadata<'_>) -> bool,
-        signal: impl Fn() + Send + Sync + 'static,
+        signal: impl Fn(&tracing::Event<'_>) + Send + Sync + 'static,
     ) {
         self.with_state(|state| state.reads_log = true);
         let reporter = self.clone();
         let hear = move |event: &tracing::Event<'_>| {
             if is_signal(event.metadata()) {
-                signal();
-            } else if reporter.with_state(|state| !state.unlogged.is_empty())
-                && let Some(logged) = log.read(event)
-            {
+                signal(event);
+            } else if let Some(logged) = log.read(event) {
                 reporter.with_state(|state| {
-                    state.started(&logged).iter().for_each(|event| reporter.link.emit(event))
+                    let mut events = state.started(&logged);
+                    if events.is_empty() && matches!(logged.query, Query::FindNodes(_)) {
+                        events.push(Event::Wire(WireEvent::RequestMade { wire_id: Digest::of(&logged.id) }));
+                    }
+                    events.iter().for_each(|event| reporter.link.emit(event))
                 });
             }
         };
@@ -213,6 +218,20 @@ impl<T: Linked<Event = Event>> Reporter<T> {
     /// Reports the records that a lookup returned.
     pub fn end_lookup(&self, lookup: LookupId, found: Vec<Vec<u8>>) {
         self.link.emit(&Event::LookupEnded { lookup, found: tags(&found) });
+    }
+
+    /// Reports that the implementation has read all that it will of the reply to a FINDNODE of its own, which it sent to
+    /// this address. Call it for each such reply, or for none.
+    pub fn read_reply(&self, from: SocketAddr) {
+        self.with_state(|state| state.read_from = Some(from));
+        self.link.emit(&Event::Wire(WireEvent::ReplyRead { from }));
+    }
+
+    /// Reports whether the lookup that the reply was for took it, or had ended.
+    pub fn hand_reply_to_lookup(&self, is_taken: bool) {
+        if let Some(from) = self.with_state(|state| state.read_from.take()).filter(|_| is_taken) {
+            self.link.emit(&Event::Wire(WireEvent::ReplyTaken { from }));
+        }
     }
 
     fn next_call(&self) -> u32 {

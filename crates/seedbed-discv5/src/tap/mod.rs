@@ -135,21 +135,21 @@ impl Tap {
                     push_once(&mut peer.challenges_received, challenge_of(&packet), CHALLENGES_MAX);
                 }
             }
-            _ => self.read_received(packet, Some(from)),
+            _ => self.read_received(datagram, packet, Some(from)),
         }
     }
 
     /// [`received_from`](Self::received_from), for a host that does not know where the datagram came from.
     pub fn received(&mut self, datagram: &[u8]) {
         if let Ok(packet) = Packet::decode_in(&mut [0; DATAGRAM_MAX], self.protocol, datagram, &self.id) {
-            self.read_received(packet, None);
+            self.read_received(datagram, packet, None);
         }
     }
 
-    fn read_received(&mut self, packet: Packet<&[u8]>, from: Option<SocketAddr>) {
+    fn read_received(&mut self, datagram: &[u8], packet: Packet<&[u8]>, from: Option<SocketAddr>) {
         let buffer = &mut [0; DATAGRAM_MAX];
         let arrived = self
-            .open_received(&packet, from, buffer)
+            .open_received(datagram, &packet, from, buffer)
             .and_then(|(source, decrypted)| self.read_message(source, &packet, &decrypted));
         self.events.extend(arrived.map(Event::Wire));
     }
@@ -157,6 +157,7 @@ impl Tap {
     /// Takes in a packet's challenge or keys. Returns its sender and its message, if the node can read one.
     fn open_received<'a>(
         &mut self,
+        datagram: &[u8],
         packet: &Packet<&[u8]>,
         from: Option<SocketAddr>,
         buffer: &'a mut Buffer,
@@ -174,7 +175,7 @@ impl Tap {
                 let decrypted = peer.sessions.add_handshake(
                     direction,
                     packet,
-                    handshake,
+                    (handshake, Some(Digest::of(datagram))),
                     (&self.key, self.id),
                     challenges,
                     buffer,
@@ -273,7 +274,7 @@ impl Tap {
                 sessions.add_handshake(
                     Direction::Sent(to),
                     &packet,
-                    handshake,
+                    (handshake, None),
                     (&key, recipient),
                     challenges,
                     buffer,
@@ -285,7 +286,8 @@ impl Tap {
             self.events.push(Event::Wire(WireEvent::OpenerSent { peer }));
             return Some(kind::Opener.into());
         };
-        if decrypted.accepts_handshake {
+        if let Some(handshake) = decrypted.accepted {
+            self.events.push(Event::Wire(WireEvent::Accepting { handshake }));
             self.events.push(Event::HandshakeAccepted { peer });
         }
         let (nonce, tag) = (packet.header.nonce, *packet.tag()?.first_chunk()?);

@@ -32,8 +32,8 @@ pub(super) enum Direction {
 struct Session {
     sends_with: Key,
     receives_with: Key,
-    /// Whether the peer began the session, and the node has not yet used it.
-    offered: bool,
+    /// The digest of the handshake's datagram, if the peer began the session and the node has not yet used it.
+    offered: Option<Digest>,
     /// The request that the peer's handshake carried, unless another packet has carried it too.
     request: Option<Digest>,
     /// Where its handshake came from, and where the node has lately sent with it.
@@ -42,7 +42,7 @@ struct Session {
 
 impl Session {
     fn new(sends_with: Key, receives_with: Key) -> Session {
-        Session { sends_with, receives_with, offered: false, request: None, addrs: List::new() }
+        Session { sends_with, receives_with, offered: None, request: None, addrs: List::new() }
     }
 
     /// Puts the packet's message in `buffer` and returns its length, if the node can have sent or read it in this session.
@@ -66,9 +66,9 @@ impl Session {
 pub(super) struct Decrypted<'a> {
     pub plaintext: &'a [u8],
     pub key: Key,
-    /// Whether this is the first message to show that the node accepted a handshake. It is in that session, or it answers
+    /// The handshake, if this is the first message to show that the node accepted one. It is in that session, or it answers
     /// a request that only the handshake carried.
-    pub accepts_handshake: bool,
+    pub accepted: Option<Digest>,
 }
 
 /// The sessions with one peer. The last is the most recently used.
@@ -101,12 +101,12 @@ impl Sessions {
     }
 
     /// Adds the keys of a handshake, if it answers one of these challenges. `recipient` is the key and id of its recipient.
-    /// Returns its message, unless it is a copy.
+    /// Returns its message, unless it is a copy. It comes with the digest of its datagram, if the peer sent it.
     pub fn add_handshake<'a, 'b>(
         &mut self,
         direction: Direction,
         packet: &Packet<&[u8]>,
-        handshake: &Handshake,
+        (handshake, offered): (&Handshake, Option<Digest>),
         (recipient, id): (&KeyPair, Id),
         challenges: impl Iterator<Item = &'a Challenge>,
         buffer: &'b mut Buffer,
@@ -131,11 +131,11 @@ impl Sessions {
             Direction::Sent(_) => Session::new(initiator, responder),
             Direction::Received(from) => {
                 let (request, addrs) = (self.note_request(plaintext), from.iter().map(canonical).collect());
-                Session { offered: true, request, addrs, ..Session::new(responder, initiator) }
+                Session { offered, request, addrs, ..Session::new(responder, initiator) }
             }
         };
         self.add(session);
-        Some(Decrypted { plaintext, key: initiator, accepts_handshake: false })
+        Some(Decrypted { plaintext, key: initiator, accepted: None })
     }
 
     /// Takes in a message from the peer. Returns its id if it is a request that has not come before.
@@ -146,15 +146,11 @@ impl Sessions {
         is_new.then_some(id)
     }
 
-    /// Whether a message from the node answers the request of a handshake whose keys it has not used.
-    fn answers_offer(&mut self, plaintext: &[u8]) -> bool {
-        let has_offer = self.recent.iter().any(|session| session.offered);
-        let Some(id) = (has_offer && !Message::is_request(plaintext)).then(|| id_of(plaintext)).flatten()
-        else {
-            return false;
-        };
-        let offer = self.recent.iter_mut().find(|session| session.request == Some(id));
-        offer.is_some_and(|session| std::mem::take(&mut session.offered))
+    /// The handshake whose request a message from the node answers, if it has not used those keys.
+    fn answered_offer(&mut self, plaintext: &[u8]) -> Option<Digest> {
+        let has_offer = self.recent.iter().any(|session| session.offered.is_some());
+        let id = (has_offer && !Message::is_request(plaintext)).then(|| id_of(plaintext))??;
+        self.recent.iter_mut().find(|session| session.request == Some(id))?.offered.take()
     }
 
     /// Decrypts a packet with whichever session's key fits.
@@ -180,17 +176,17 @@ impl Sessions {
         };
         let (session, plaintext) = (self.recent.last_mut()?, &buffer[..length]);
         let key = session.key(direction);
-        let accepts_handshake = match direction {
+        let accepted = match direction {
             Direction::Sent(to) => {
                 push_once(&mut session.addrs, canonical(&to), ADDRESSES_MAX);
-                std::mem::take(&mut session.offered) || self.answers_offer(plaintext)
+                session.offered.take().or_else(|| self.answered_offer(plaintext))
             }
             Direction::Received(_) => {
                 self.note_request(plaintext);
-                false
+                None
             }
         };
-        Some(Decrypted { plaintext, key, accepts_handshake })
+        Some(Decrypted { plaintext, key, accepted })
     }
 }
 
@@ -213,7 +209,7 @@ mod tests {
 
     /// Whether the packet accepts a handshake, if it can be read.
     fn read(sessions: &mut Sessions, direction: Direction, packet: &Packet) -> Option<bool> {
-        Some(sessions.decrypt(direction, &borrowed(packet), &mut [0; DATAGRAM_MAX])?.accepts_handshake)
+        Some(sessions.decrypt(direction, &borrowed(packet), &mut [0; DATAGRAM_MAX])?.accepted.is_some())
     }
 
     /// Shows `sessions` a handshake from a peer, and returns its packet.
@@ -230,7 +226,7 @@ mod tests {
         sessions.add_handshake(
             RECEIVED,
             &borrowed(&packet),
-            &handshake,
+            (&handshake, Some(Digest::of(&[number]))),
             (&node, node.id()),
             [challenge].iter(),
             &mut [0; DATAGRAM_MAX],

@@ -177,6 +177,9 @@ pub(super) fn send(
         && !kernel.network.is_local(to.ip)
     {
         kernel.enqueue(id, &datagram, uplink)?;
+        if let Some((until, port)) = kernel.writable_at(id).zip(call.host.port()) {
+            port.report_full_socket(until);
+        }
     }
     if to.port != FORWARDER.port
         || !call.host.port().is_some_and(|port| kernel.forward_query(id, &datagram, port))

@@ -60,10 +60,15 @@ impl Kernel {
         Ok(())
     }
 
-    /// Has the socket's writers woken when it becomes writable, which is once half of its buffer is free.
-    pub(super) fn expect_room(&mut self, id: ObjectId) {
+    /// When the socket becomes writable again, which is once half of its buffer is free.
+    pub(super) fn writable_at(&self, id: ObjectId) -> Option<VirtualTime> {
         let socket = self.inet(id);
-        let due = socket.send_buffer.time_below(socket.options.send_buffer / 2).map(|due| due.max(self.now));
+        socket.send_buffer.time_below(socket.options.send_buffer / 2).map(|due| due.max(self.now))
+    }
+
+    /// Has the socket's writers woken then.
+    pub(super) fn expect_room(&mut self, id: ObjectId) {
+        let due = self.writable_at(id);
         self.alarms.cancel(id);
         self.alarms.0.extend(due.map(|due| (due, id)));
     }

@@ -106,6 +106,10 @@ impl Packet {
         Packet { source: addr(of), ..self }
     }
 
+    pub fn digest(&self) -> Digest {
+        Digest::of(&self.payload)
+    }
+
     fn seen(&self) -> MemberDatagram<'_> {
         MemberDatagram {
             from: self.from,
@@ -271,6 +275,24 @@ impl Fixture {
         self.see(Observation::Paused { node, is_stall: true }).wait(time).see(Observation::Resumed { node })
     }
 
+    /// The node, or one of its threads, is at work on a slow processor, while these arrive.
+    pub fn work(
+        &mut self,
+        node: NodeId,
+        is_stall: bool,
+        time: Duration,
+        packets: &[&Packet],
+    ) -> &mut Fixture {
+        self.see(Observation::Busy { node, is_stall, time });
+        packets.iter().for_each(|packet| _ = self.deliver(packet));
+        self.wait(time).see(Observation::Resumed { node })
+    }
+
+    pub fn sleep(&mut self, node: NodeId, time: Duration) -> &mut Fixture {
+        self.judge.history.begin_sleep(node);
+        self.pause(node, time)
+    }
+
     /// These arrive while the node is stalled.
     pub fn stall_over(&mut self, node: NodeId, packets: &[&Packet]) -> &mut Fixture {
         self.see(Observation::Paused { node, is_stall: true });
@@ -311,7 +333,11 @@ impl Fixture {
     }
 
     pub fn forge_part(&mut self, peer: NodeId, node: NodeId) -> &mut Fixture {
-        self.forge_as(peer, node, kind::Nodes).see(Observation::ForgedPart { node, peer })
+        self.forge_as(peer, node, kind::Nodes).see(Observation::ForgedPart { node, peer, is_intact: false })
+    }
+
+    pub fn misdeliver_part(&mut self, peer: NodeId, node: NodeId) -> &mut Fixture {
+        self.forge_as(peer, node, kind::Nodes).see(Observation::ForgedPart { node, peer, is_intact: true })
     }
 
     pub fn forge_as(&mut self, from: NodeId, to: NodeId, kind: seedbed_node::Kind) -> &mut Fixture {
@@ -510,9 +536,14 @@ impl Fixture {
 
     /// A tap sees a node send a request of its own.
     pub fn ask_on_wire(&mut self, from: NodeId, to: NodeId, query: Query) -> Asked {
-        let asked = Asked { from, to, id: RequestId(self.serial()), at: self.judge.history.now };
+        let asked = self.plan(from, to);
         self.send_on_wire(asked, query);
         asked
+    }
+
+    /// A request of which nothing has been seen yet.
+    pub fn plan(&mut self, from: NodeId, to: NodeId) -> Asked {
+        Asked { from, to, id: RequestId(self.serial()), at: self.judge.history.now }
     }
 
     /// A tap sees this request sent, for the first time or again.
@@ -583,6 +614,10 @@ impl Fixture {
 
     pub fn message(&self) -> &str {
         &self.judge.findings.violations.first().expect("a check has failed").message
+    }
+
+    pub fn unjudged_replies(&self) -> u64 {
+        self.judge.unjudged_replies
     }
 
     pub fn is_blind(&self) -> bool {

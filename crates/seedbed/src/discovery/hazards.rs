@@ -75,7 +75,11 @@ impl Hazards {
                         if is_false {
                             judge.see(Observation::FalselyGreeted { node, peer: from });
                         } else if kind == kind::Nodes {
-                            judge.see(Observation::ForgedPart { node, peer: from });
+                            judge.see(Observation::ForgedPart {
+                                node,
+                                peer: from,
+                                is_intact: third.is_some(),
+                            });
                         }
                     }
                     return false;

@@ -6,6 +6,7 @@ use seedbed_format::NodeId;
 use seedbed_node::discovery::{Command, Event, RecordTags, Reply};
 use seedbed_node::{Label, VirtualTime};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// The IPv4 form of an address, which a dual-stack socket reports as mapped.
 pub(super) fn canonical(addr: SocketAddr) -> SocketAddr {
@@ -54,6 +55,12 @@ pub(super) enum Observation<'a> {
     Paused {
         node: NodeId,
         is_stall: bool,
+    },
+    /// The same for work on a slow processor, which takes this long and loses nothing.
+    Busy {
+        node: NodeId,
+        is_stall: bool,
+        time: Duration,
     },
     Resumed {
         node: NodeId,
@@ -110,6 +117,8 @@ pub(super) enum Observation<'a> {
     ForgedPart {
         node: NodeId,
         peer: NodeId,
+        /// Whether it has the bytes that it was sent with, so that the node may be able to read it.
+        is_intact: bool,
     },
     /// The node is about to handle a handshake that this peer has signed wrongly.
     FalselyGreeted {
@@ -162,6 +171,8 @@ impl Observation<'_> {
             Observation::Crashed { .. } => &[OfNode::Down],
             Observation::Paused { is_stall: false, .. } => &[OfNode::Paused],
             Observation::Paused { is_stall: true, .. } => &[OfNode::Paused, OfNode::Stalled],
+            Observation::Busy { is_stall: false, .. } => &[OfNode::Busy],
+            Observation::Busy { is_stall: true, .. } => &[OfNode::Busy, OfNode::Stalled],
             Observation::Muted { is_mute: true, .. } => &[OfNode::Muted],
             _ => &[],
         }
@@ -176,6 +187,7 @@ impl Observation<'_> {
             | Crashed { node }
             | Wiped { node }
             | Paused { node, .. }
+            | Busy { node, .. }
             | Resumed { node }
             | Batched { node }
             | Transmitted { node, .. }

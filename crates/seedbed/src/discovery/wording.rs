@@ -98,6 +98,10 @@ impl History {
     fn wire_text(&self, event: &WireEvent) -> String {
         let number = |wire_id| RequestId::of_wire_id(wire_id).0;
         match *event {
+            WireEvent::Accepting { handshake } => format!("Accepting handshake {handshake:?}"),
+            WireEvent::RequestMade { wire_id } => format!("RequestMade req={}", number(wire_id)),
+            WireEvent::ReplyRead { from } => format!("ReplyRead from {from}"),
+            WireEvent::ReplyTaken { from } => format!("ReplyTaken from {from}"),
             WireEvent::OpenerSent { peer } => format!("OpenerSent to {}", self.name_of(peer)),
             WireEvent::ChallengeSent { peer } => format!("ChallengeSent to {}", self.name_of(peer)),
             WireEvent::RequestSent { peer, ref query, wire_id, .. } => {

@@ -3,6 +3,7 @@
 #![cfg(feature = "discovery")]
 
 mod gossip;
+mod lan;
 mod memory;
 mod mesh;
 

@@ -6,7 +6,7 @@
 use seedbed::discovery::kind::{Challenge, FindNodes, Handshake, Nodes, Opener, Ping};
 use seedbed::discovery::{Command, Event, Kit, Query, Record, Reply, Ticket};
 use seedbed::prelude::*;
-use seedbed::{Damage, Forgery, Impairment, Misconduct};
+use seedbed::{Damage, Forgery, Impairment, Misconduct, Slowness};
 use seedbed_discv5::{BadPeer, BadPeerConfig};
 use seedbed_sigp::Setup;
 use sigp_discv5::PLAIN;
@@ -102,6 +102,35 @@ fn handshake_with_old_record(sim: &mut Sim<Discv5>, stale: bool) -> Outcome {
 
 finding!(handshake_with_old_record, old_record_overwrites_new => "record-monotonic",
     a_handshake_with_the_current_record_keeps_it);
+
+/// A lookup's reply raises the record, and a session lowers it again before the adapter's own task has run.
+fn old_record_in_a_batch(sim: &mut Sim<Discv5>, stale: bool) -> Outcome {
+    let node = Setup::for_run(sim, 3, PLAIN);
+    let mut sim = Kit::new(sim);
+    let [ada, bob, cal] = ["ada", "bob", "cal"].map(|name| sim.start(name, &node));
+    sim.run_for(secs(1))?;
+    let old = sim.record(bob);
+    sim.command(bob, Command::UpdateRecord(b"new".to_vec()));
+    sim.ping(ada, cal);
+    sim.run_for(secs(1))?;
+    let new = sim.record(bob);
+    sim.command(ada, Command::Learn(vec![old.clone()]));
+    sim.command(cal, Command::Learn(vec![new.clone()]));
+
+    let (reply, challenge) = (sim.hold(packet!(Nodes).from(cal)), sim.hold(packet!(Challenge).from(bob)));
+    let (target, to) = (new.id, if stale { old } else { new });
+    sim.command(ada, Command::Request { ticket: Ticket(99), to, query: Query::Ping });
+    _ = sim.look_up(ada, target);
+    sim.wait(reply.caught(1).and(challenge.caught(1))).within(millis(500))?;
+    sim.impair(ada, Impairment::SlowProcessor(Slowness::per_input(millis(200))));
+    sim.release(reply);
+    sim.run_for(millis(100))?;
+    sim.release(challenge);
+    sim.run_for(secs(1))
+}
+
+finding!(old_record_in_a_batch, old_record_overwrites_one_of_the_same_batch => "record-monotonic",
+    a_batch_with_the_current_record_keeps_it);
 
 fn stale_handshake(sim: &mut Sim<Discv5>, arrives: bool) -> Outcome {
     let (mut sim, ada, bob) = pair(sim)?;

@@ -80,6 +80,8 @@ pub(crate) struct NodeState {
     pub latest_turn: usize,
     /// When it last read datagrams that had waited in its sockets, from the arrival of the first.
     pub late_read: Option<Range<VirtualTime>>,
+    /// Until when one of its UDP sockets is not writable, or last was not.
+    pub full_until: VirtualTime,
     /// It cannot boot before this time.
     pub earliest_boot: VirtualTime,
     /// The time and id of its next boot. A queued boot with another id has been cancelled.
@@ -204,6 +206,7 @@ impl NodeTable {
             published: BTreeMap::new(),
             latest_turn: 0,
             late_read: None,
+            full_until: VirtualTime::ZERO,
             earliest_boot: VirtualTime::ZERO,
             next_boot: None,
             waiting: VecDeque::new(),
@@ -342,6 +345,11 @@ impl NodeTable {
 
     pub(crate) fn note_late_read(&mut self, node: NodeId, wait: Range<VirtualTime>) {
         self.states[node.index()].late_read = Some(wait);
+    }
+
+    pub(crate) fn note_full_socket(&mut self, node: NodeId, until: VirtualTime) {
+        let state = &mut self.states[node.index()];
+        state.full_until = state.full_until.max(until);
     }
 
     pub(crate) fn disk(&mut self, node: NodeId) -> &mut DiskLog {

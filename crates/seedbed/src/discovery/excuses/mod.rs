@@ -97,17 +97,20 @@ impl From<Rule> for Excuses {
 /// What excuses only one clause of a rule, or puts in doubt something that several rules infer.
 impl Excuses {
     /// The node does not count as live.
-    pub const AWAY: Excuses = Excuses(&[&[node(&[Down, Paused], After)]]);
+    pub const AWAY: Excuses = Excuses(&[&[node(&[Down, Paused, Overworked], After)]]);
     /// It may act on several datagrams at once, or in another order than they arrived in.
     pub const OUT_OF_ORDER: Excuses = Excuses(&[STALL, BATCH]);
     /// Its table may have held a record that its adapter never saw.
     pub const UNSEEN_RECORD: Excuses = Excuses(&[STALL]);
     /// It may have been slow to act on a datagram, or to send what it had reported.
-    pub const HELD_UP: Excuses = Excuses(&[&[node(&[Paused], Since)]]);
+    pub const HELD_UP: Excuses = Excuses(&[&[node(&[Paused, Busy], Since)]]);
+    /// It may have been stopped in the middle of acting on a datagram.
+    pub const INTERRUPTED: Excuses = Excuses(&[&[node(&[Paused], Since)]]);
     /// A timer may overtake the datagram that it is getting. Only a stalled node gets one while it counts as paused.
     pub const TIMER_MAY_OVERTAKE: Excuses = Excuses(&[PAUSED_NOW]);
     /// The lifetime of the challenge that it is sending may have begun earlier. One that it failed to send may be sent again.
-    pub const LATE_CHALLENGE: Excuses = Excuses(&[PAUSED_NOW, &[node(&[Muted], ChallengeLifetime)]]);
+    pub const LATE_CHALLENGE: Excuses =
+        Excuses(&[PAUSED_NOW, &[node(&[Busy], Lasting), node(&[Muted], ChallengeLifetime)]]);
     /// It may have made a session and dropped it again, unseen by its tap.
     pub const UNSEEN_SESSION: Excuses = Excuses(&[&[node(&[Stalled, Batched], Since).only_if(is_tapped)]]);
     /// What it has accepted may be a forged copy of the last handshake, or one that arrived during a stall or in a batch.
@@ -132,11 +135,13 @@ impl Excuses {
     pub const OTHER_SESSION: Excuses = Excuses(&[&[node(&[Crowded], OwnSettling), pair(&[Rebound], Since)]]);
     /// Peers may know it by another address.
     pub const MOVED: Excuses = Excuses(&[&[node(&[Moved], Since)]]);
+    /// A datagram between them was lost, which can leave them with different keys even if their requests succeed.
+    pub const LOSS: Excuses = Excuses(&[&[pair(&[Lost], PairSettling)]]);
     /// A check on the peer may have failed unseen, after which a node may stop checking on it.
     pub const UNSEEN_FAILED_CHECK: Excuses = Excuses(&[DISTURBED_PAIR, &[peer(&[Moved], Since)]]);
     /// A request may have failed that its tap did not see leave, or took to have succeeded.
     pub const UNCOUNTED_FAILURE: Excuses = Excuses(&[&[
-        node(&[Paused, Muted, Crowded, Roamed], OwnSettling),
+        node(&[Paused, Overworked, Muted, Crowded, Roamed], OwnSettling),
         peer(&[Moved, NotOurs], Since),
         pair(&[Forged, Limited, Rebound], PairSettling),
     ]]);
@@ -152,7 +157,7 @@ const LINK_FAULTS: &[OfPair] =
 /// `Unreceived`, since on a quiet link it leaves just a lost session.
 const DISTURBED_PAIR: &[Excuse] = &[
     either(&[Down, NotOurs], After),
-    either(&[Paused, Muted, Crowded, Roamed], PairSettling),
+    either(&[Paused, Overworked, Muted, Crowded, Roamed], PairSettling),
     pair(LINK_FAULTS, PairSettling),
     pair(&[Lost], PairSettling).only_if(|profile| !profile.survives_one_loss),
     pair(&[Held, Delayed], Lasting),
@@ -165,8 +170,8 @@ const UNSEEN_WAITING: &[Excuse] = &[node(&[Stalled, Batched, Muted], OwnSettling
 const STALL: &[Excuse] = &[node(&[Stalled], Since)];
 const BATCH: &[Excuse] = &[node(&[Batched], Since)];
 const PAUSED_NOW: &[Excuse] = &[node(&[Paused], Lasting)];
-const PEER_AWAY: &[Excuse] = &[peer(&[Down, Paused, NotOurs], After)];
-const KEPT_FROM_UPKEEP: &[Excuse] = &[node(&[Down, Paused], Since)];
+const PEER_AWAY: &[Excuse] = &[peer(&[Down, Paused, Overworked, NotOurs], After)];
+const KEPT_FROM_UPKEEP: &[Excuse] = &[node(&[Down, Paused, Overworked], Since)];
 
 /// A tap sees only what is sent.
 const BLIND_TAP: &[Excuse] = &[node(&[Muted], OwnSettling).only_if(is_tapped)];

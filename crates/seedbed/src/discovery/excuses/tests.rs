@@ -265,3 +265,63 @@ fn a_lookup_that_stalls() {
         fixture.wait(secs(10)).emit(ADA, Event::LookupEnded { lookup, found: records([]) });
     });
 }
+
+#[test]
+fn work_excuses_no_ignored_datagram() {
+    for (is_stall, time) in [(false, micros(1)), (false, secs(1)), (true, micros(1)), (true, secs(1))] {
+        let mut fixture = Fixture::of(Check::DeliveryHandled);
+        let ping = fixture.send(BOB, ADA, kind::Ping, vec![]);
+        fixture.deliver(&ping).work(ADA, is_stall, time, &[]).wake(DEE).wait(COMMAND_DEADLINE).holds();
+        fixture.wait(micros(1)).fails("a request arrived and was ignored");
+
+        let request = fixture.ask(ADA, BOB);
+        let pong = fixture.answer(request, []).send(BOB, ADA, kind::Pong, vec![]);
+        fixture.deliver(&pong).work(ADA, is_stall, time, &[]).wake(DEE).wait(REPLY_TIMEOUT);
+        fixture.fails("a whole reply arrived and was ignored");
+    }
+    let mut fixture = Fixture::of(Check::DeliveryHandled);
+    let ping = fixture.send(BOB, ADA, kind::Ping, vec![]);
+    fixture.work(ADA, true, secs(1), &[&ping]).wake(DEE).wait(secs(1));
+    fixture.fails("a request arrived and was ignored");
+}
+
+#[test]
+fn a_timer_may_overtake_a_reply_that_waits_for_a_busy_thread() {
+    let mut fixture = Fixture::with(Check::DeliveryHandled, Profile { reports: Reports::TAPPED, ..PROFILE });
+    let ping = fixture.send(CAL, ADA, kind::Ping, vec![]);
+    fixture.deliver(&ping).send(ADA, CAL, kind::Pong, vec![]);
+    let request = fixture.ask(ADA, BOB);
+    let pong = fixture.answer(request, []).send(BOB, ADA, kind::Pong, vec![]);
+    fixture
+        .work(ADA, true, REPLY_TIMEOUT, &[&pong])
+        .end(request, Reply::Missing)
+        .wake(DEE)
+        .wait(secs(1))
+        .holds();
+}
+
+#[test]
+fn only_work_that_matters_to_a_timeout_excuses_a_failed_request() {
+    const HEAVY: Disturbance = |fixture, node| _ = fixture.work(node, false, REPLY_TIMEOUT / 10, &[]);
+    const STEADY: Disturbance =
+        |fixture, node| (0..50).for_each(|_| _ = fixture.wait(millis(1)).work(node, true, millis(1), &[]));
+    is_bounded(Check::UndisturbedRequestSucceeds, &[HEAVY, STEADY], SETTLING, |fixture| {
+        _ = fixture.ping_in_vain(ADA, BOB)
+    });
+    let mut fixture = Fixture::of(Check::UndisturbedRequestSucceeds);
+    (0..1000).for_each(|_| _ = fixture.wait(millis(10)).work(BOB, false, micros(100), &[]));
+    fixture.ping_in_vain(ADA, BOB).fails("a request to a live peer failed");
+}
+
+#[test]
+fn failed_sends_do_not_settle_during_a_sleep() {
+    for (awake, is_caught) in [(millis(1), false), (SETTLING + micros(1), true)] {
+        let mut fixture = Fixture::of(Check::DeliveryHandled);
+        MUTE(&mut fixture, ADA);
+        let ping = fixture.wait(awake).sleep(ADA, secs(30)).send(BOB, ADA, kind::Ping, vec![]);
+        assert_eq!(
+            fixture.deliver(&ping).wake(DEE).wait(secs(1)).failed_checks().len(),
+            usize::from(is_caught)
+        );
+    }
+}

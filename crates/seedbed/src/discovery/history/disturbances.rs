@@ -31,7 +31,11 @@ kinds! {
         Down,
         /// It is paused or stalled. If it crashes meanwhile, that lasts until its next boot.
         Paused,
-        /// One of its threads is stalled, while the others go on taking inputs.
+        /// It is at work on a slow processor.
+        Busy,
+        /// It is, and has lately worked for long enough to matter to a timeout.
+        Overworked,
+        /// One of its threads is stalled or at work, while the others go on taking inputs.
         Stalled,
         /// It reads all that has arrived during a pause at once.
         Batched,

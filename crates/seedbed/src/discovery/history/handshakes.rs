@@ -7,6 +7,7 @@ use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Origin;
 
 use super::by_pair::PairMap;
+use super::exchange::Exchange;
 use super::upcoming::Upcoming;
 use crate::discovery::observation::EndedRequest;
 
@@ -27,11 +28,13 @@ pub(super) struct Handshakes {
     lacked_keys_at: Option<VirtualTime>,
     /// The start and address of its last request to the peer, if that succeeded and it has sent no handshake since its end.
     pub(super) worked: Option<(VirtualTime, SocketAddr)>,
+    /// When that request ended.
+    pub(super) replied_at: VirtualTime,
 }
 
 /// The latest handshakes of each node with each peer, in any boot. Those of the node with the lower number come first.
 #[derive(Default)]
-pub(super) struct Sessions(PairMap<[Handshakes; 2]>);
+pub(super) struct Sessions(PairMap<([Handshakes; 2], Exchange)>);
 
 impl Sessions {
     pub fn handshake_sent(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
@@ -56,13 +59,14 @@ impl Sessions {
         &mut self,
         peer: NodeId,
         &EndedRequest { node, request, reply, .. }: &EndedRequest<'_>,
+        now: VirtualTime,
     ) {
-        let worked = &mut self.of_mut(node, peer).worked;
+        let Handshakes { worked, replied_at, .. } = self.of_mut(node, peer);
         if !reply.is_complete() {
             *worked = None;
         } else if request.origin != Origin::Upkeep {
             // A tap gives that origin to a reply that the node may not have read.
-            *worked = Some((request.started, request.to));
+            (*worked, *replied_at) = (Some((request.started, request.to)), now);
         }
     }
 
@@ -120,11 +124,19 @@ impl Sessions {
     }
 
     pub(super) fn of(&self, node: NodeId, peer: NodeId) -> Handshakes {
-        self.0.get(node, peer).map(|both| both[usize::from(node > peer)]).unwrap_or_default()
+        self.0.get(node, peer).map(|both| both.0[usize::from(node > peer)]).unwrap_or_default()
+    }
+
+    pub(super) fn exchange(&self, node: NodeId, peer: NodeId) -> Exchange {
+        self.0.get(node, peer).map(|both| both.1).unwrap_or_default()
+    }
+
+    pub(super) fn exchange_mut(&mut self, node: NodeId, peer: NodeId) -> &mut Exchange {
+        &mut self.0.get_mut(node, peer).1
     }
 
     fn of_mut(&mut self, node: NodeId, peer: NodeId) -> &mut Handshakes {
-        &mut self.0.get_mut(node, peer)[usize::from(node > peer)]
+        &mut self.0.get_mut(node, peer).0[usize::from(node > peer)]
     }
 
     #[inline(always)]

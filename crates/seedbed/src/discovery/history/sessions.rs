@@ -6,7 +6,7 @@ use crate::discovery::observation::{MemberDatagram, canonical};
 use crate::discovery::rules::Rule;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{PeerTag, kind};
-use seedbed_node::{Label, VirtualTime};
+use seedbed_node::{Kind, Label, VirtualTime};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -71,6 +71,21 @@ impl History {
             && !self.is_excused(Excuses::OUT_OF_ORDER, node, None, self.now)
     }
 
+    /// Notes a datagram that is leaving, if it is a step towards new keys.
+    #[inline]
+    pub(super) fn follow_exchange(&mut self, from: NodeId, to: NodeId, kind: Kind) {
+        let now = self.now;
+        match kind {
+            kind::Opener => self.sessions.exchange_mut(from, to).opener_sent(from, now),
+            kind::Handshake => self.sessions.exchange_mut(from, to).handshake_sent(from, now),
+            kind::Challenge => {
+                let cause = self[to].tag().and_then(|peer| self.answering(from, peer));
+                self.sessions.exchange_mut(from, to).challenge_sent(to, cause.map(|it| it.sent_at), now);
+            }
+            _ => {}
+        }
+    }
+
     /// When the session of `node` with `peer` at this address last worked, if the node must still have had it at `time`.
     pub fn session_worked_at(
         &self,
@@ -84,8 +99,14 @@ impl History {
         let lifetime = self[node].profile.session_lifetime.min(self[peer].profile.session_lifetime);
         // A reply shows that the two share some keys. Those are surely the newest only if no others were in play.
         let was_settled = handshakes.rival_keys_at.is_none_or(|rival| rival + self.settling < worked_at);
-        let is_kept = was_settled
-            && time >= worked_at + self.settling
+        // What was on its way then can still draw a challenge, so it gets its time to settle, unless there was nothing.
+        let was_quiet = || {
+            let (exchange, replied_at) = (self.sessions.exchange(node, peer), handshakes.replied_at);
+            replied_at <= time
+                && exchange.was_quiet_at(replied_at, worked_at - self.settling, node)
+                && !self.is_excused(Excuses::LOSS, node, peer, worked_at)
+        };
+        let is_kept = ((was_settled && time >= worked_at + self.settling) || was_quiet())
             && time - worked_at < lifetime
             && addr == at
             && self[peer].listens_at(addr)

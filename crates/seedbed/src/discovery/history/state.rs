@@ -49,6 +49,8 @@ pub(crate) struct History {
     pub faults_end: VirtualTime,
     /// The longest settling time of any member.
     pub settling: Duration,
+    /// The shortest that any member waits for a reply or a handshake.
+    pub(super) shortest_timeout: Duration,
     /// Whether any profile declares a defence, and whether a node that is not ours has booted.
     pub has_defences: bool,
     pub has_foreigners: bool,

@@ -50,7 +50,8 @@ impl GivenAnswer<'_> {
             Answers::Target => self.truth.machines.range(self.target..=self.target),
             Answers::Members => self.truth.machines.range(..),
         };
-        let live = asked_for.filter(|&(&peer, its)| its.is_up && peer != self.node);
+        let live =
+            asked_for.filter(|&(&peer, its)| its.is_up && peer != self.node && self.truth.is_member(peer));
         live.map(move |(&peer, its)| (peer, its, its.addresses().any(|it| given.contains(&it))))
     }
 
@@ -83,7 +84,8 @@ impl GivenAnswer<'_> {
     }
 
     fn must_not_find_dead(&self, judgement: &mut Judgement) {
-        if let Some(dead) = self.truth.machines.get(&self.target).filter(|target| !target.is_up) {
+        let target = self.truth.machines.get(&self.target).filter(|_| self.truth.is_member(self.target));
+        if let Some(dead) = target.filter(|target| !target.is_up) {
             judgement.exercise(Check::DeadNodeDropped);
             if let Some(&address) = self.addresses.first() {
                 self.holds_dead(self.target, dead, address, judgement);
@@ -92,7 +94,7 @@ impl GivenAnswer<'_> {
     }
 
     fn must_list_only_live(&self, judgement: &mut Judgement) {
-        if self.truth.machines.values().any(|machine| !machine.is_up || machine.has_moved()) {
+        if self.truth.booted().any(|(_, machine)| !machine.is_up || machine.has_moved()) {
             judgement.exercise(Check::DeadNodeDropped);
         }
         let asked = &self.asked().name;

@@ -276,8 +276,14 @@ impl Monitor<Answer> for SmallMonitor {
     fn observe(&mut self, seen: &Seen<'_, Answer>, review: &mut Review<'_>) {
         let (judge, node, now) = (&mut *self.0.borrow_mut(), seen.node, seen.time);
         match seen.what {
-            Happening::Sent(_, payload) => {
-                return judge.spell.iter_mut().for_each(|spell| spell.note_sent(node, payload.len()));
+            // Members may depend on another node, such as a server. Its faults disturb them, but what it does is not judged.
+            Happening::Sent(..) | Happening::Commanded | Happening::Event(_)
+                if !judge.truth.is_member(node) =>
+            {
+                return;
+            }
+            Happening::Sent(datagram, payload) => {
+                return judge.spell.iter_mut().for_each(|spell| spell.note_sent(datagram, payload.len()));
             }
             Happening::Commanded => {
                 return judge.start_lookup(node, seen.command().expect("it is a command"), review);

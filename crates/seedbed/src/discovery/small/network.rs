@@ -169,7 +169,8 @@ impl Network {
         sim.allow(if answers == Answers::Target { network.faults } else { network.faults - Faults::PROMPT });
         sim.allow_any_workload();
 
-        let mut joiner = Joiner { identities: prompter.identities, bootnodes: Vec::new(), configure };
+        let mut joiner =
+            Joiner { identities: prompter.identities, bootnodes: Vec::new(), configure, judge: &judge };
         let has_latecomer =
             is_long && network.churn > 0 && network.nodes >= NODES_FOR_A_LATECOMER.max(network.bootnodes + 1);
         let dice = sim.dice("joins");
@@ -224,19 +225,21 @@ impl Network {
 }
 
 /// Declares the nodes, and tells each of the bootnodes before it.
-struct Joiner<F> {
+struct Joiner<'a, F> {
+    judge: &'a RefCell<Judge>,
     identities: Identities,
     bootnodes: Vec<(Peer, SocketAddr)>,
     configure: F,
 }
 
-impl<F> Joiner<F> {
+impl<F> Joiner<'_, F> {
     /// Gives the node, whether or not the schedule leaves it out.
     fn declare<L: Launch>(&mut self, sim: &mut Sim<L>, start: VirtualTime, is_bootnode: bool) -> NodeId
     where
         F: Fn(Start) -> L::Config,
     {
         let node = sim.next_node();
+        self.judge.borrow_mut().truth.members.insert(node);
         let own = prompts::peer(self.identities, node);
         let config = || (self.configure)(Start { own: own.clone(), bootnodes: self.bootnodes.clone() });
         if sim.background(&own.name, config, start).is_some() && is_bootnode {

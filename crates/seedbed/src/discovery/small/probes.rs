@@ -78,7 +78,7 @@ pub(super) fn repeat<L: Launch<Command = Lookup>>(
     judge: &RefCell<Judge>,
     prompter: &LookupPrompter,
 ) -> Outcome {
-    let mut nodes = Vec::from_iter(judge.borrow().truth.machines.keys().copied());
+    let mut nodes = Vec::from_iter(judge.borrow().truth.booted().map(|(node, _)| node));
     sim.dice("repeats").shuffle(&mut nodes);
     let is_up = |node: &NodeId| judge.borrow().truth.machines[node].is_up;
     let Some(node) = nodes.iter().position(is_up).map(|place| nodes.remove(place)) else { return Ok(()) };
@@ -118,7 +118,7 @@ fn pairs(judge: &Judge, answers: Answers, dice: &mut Dice) -> Vec<(NodeId, NodeI
         dice.shuffle(&mut live);
         pairs.extend(live.iter().copied().zip(live.iter().copied().cycle().skip(1)));
     }
-    let dead = judge.truth.machines.iter().filter(|(_, it)| !it.is_up && answers == Answers::Target);
-    pairs.extend(live.iter().copied().cycle().zip(dead.map(|(&node, _)| node)));
+    let dead = judge.truth.booted().filter(|(_, it)| !it.is_up && answers == Answers::Target);
+    pairs.extend(live.iter().copied().cycle().zip(dead.map(|(node, _)| node)));
     pairs
 }

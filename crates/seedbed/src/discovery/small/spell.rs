@@ -10,8 +10,9 @@ use super::truth::Truth;
 use crate::discovery::growth::{Allowance, Growth, Holding, MEMORY_GROWS, PERIOD};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_sim::View;
+use seedbed_sim::{Datagram, View};
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 /// The headers of IPv4 and UDP, so that an empty packet counts too.
 const HEADERS: u64 = 28;
@@ -24,6 +25,8 @@ struct Usage {
     sent: u64,
     least: Option<Holding>,
     growth: Option<Growth>,
+    /// The time, destination and receiver of its last datagram.
+    last_sent: Option<(VirtualTime, SocketAddr, Option<NodeId>)>,
     /// Its memory in the first period.
     first_bytes: Option<usize>,
     /// What its memory would be failed with.
@@ -78,8 +81,13 @@ impl Spell {
         self.usage.values().any(|usage| usage.suspicion.is_some())
     }
 
-    pub fn note_sent(&mut self, node: NodeId, payload: usize) {
-        self.usage.entry(node).or_default().sent += HEADERS + payload as u64;
+    /// A multicast or a broadcast is seen once for each neighbour, in the order of their numbers, and counts only once.
+    pub fn note_sent(&mut self, &Datagram { from, to, destination, sent, .. }: &Datagram, payload: usize) {
+        let usage = self.usage.entry(from).or_default();
+        let last = usage.last_sent.replace((sent, destination, to));
+        if !last.is_some_and(|last| (last.0, last.1) == (sent, destination) && last.2 < to) {
+            usage.sent += HEADERS + payload as u64;
+        }
     }
 
     /// Looks at what each node holds.

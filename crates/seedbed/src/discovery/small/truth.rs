@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_sim::View;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -51,6 +51,9 @@ impl Machine {
 
 #[derive(Default)]
 pub(super) struct Truth {
+    /// The nodes that the kit has declared.
+    pub members: BTreeSet<NodeId>,
+    /// Those and any others.
     pub machines: BTreeMap<NodeId, Machine>,
     /// The node that was at each address last.
     owners: FxHashMap<SocketAddr, NodeId>,
@@ -65,8 +68,17 @@ pub(super) struct Truth {
 }
 
 impl Truth {
+    pub fn is_member(&self, node: NodeId) -> bool {
+        self.members.contains(&node)
+    }
+
+    /// The members that have booted.
+    pub fn booted(&self) -> impl Iterator<Item = (NodeId, &Machine)> {
+        self.machines.iter().map(|(&node, machine)| (node, machine)).filter(|&(node, _)| self.is_member(node))
+    }
+
     pub fn live(&self) -> impl Iterator<Item = (NodeId, &Machine)> {
-        self.machines.iter().filter(|(_, machine)| machine.is_up).map(|(&node, machine)| (node, machine))
+        self.booted().filter(|(_, machine)| machine.is_up)
     }
 
     pub fn owner(&self, address: SocketAddr) -> Option<(NodeId, &Machine)> {

@@ -24,6 +24,8 @@ struct Exchange {
     handshake_sent_at: Option<VirtualTime>,
     has_challenged_handshake: bool,
     unaccepted_handshakes: usize,
+    /// When a reply with wrong distances came from there that the node has yet to read, on its unpaused clock.
+    misled_at: Option<VirtualTime>,
 }
 
 #[derive(Default)]
@@ -104,6 +106,9 @@ impl Checker for Rates {
                     *count = count.saturating_sub(1);
                 }
             }
+            Observation::Emitted { node, event: &Event::Wire(WireEvent::ReplyRead { from }) } => {
+                self.read_reply(node, from, history);
+            }
             Observation::RequestOver(ended) if ended.inferred => self.replied(ended, history),
             _ => {}
         }
@@ -120,6 +125,10 @@ impl Rates {
             (datagram, &history[datagram.from]);
         let reports = member.profile.reports;
         let has_event = if label.kind == kind::Challenge { reports.wire } else { reports.answers };
+        if label.kind == kind::Challenge {
+            // It could not read that reply, if it challenges it at once.
+            self.exchange(from, *destination).misled_at.take_if(|at| *at == member.unpaused(history.now));
+        }
         if can_ask(label.kind) {
             // A datagram may wake a node whose timer is due, and that request then makes it wait for the sender.
             self.latest.take_if(|latest| (latest.to, latest.source) == (from, canonical(*destination)));
@@ -137,6 +146,12 @@ impl Rates {
         self.latest = None;
         let (MemberDatagram { from, to, label, .. }, source) = (datagram, canonical(*datagram.source));
         let (member, now) = (&history[to], history.now);
+        // A node that does not say what it reads must have read a reply that it has not challenged.
+        if !member.wire.reports_reading
+            && self.exchange(to, source).misled_at.is_some_and(|at| at < member.unpaused(now))
+        {
+            self.read_reply(to, source, history);
+        }
         let (profile, unpaused, exchange) =
             (&member.profile, member.unpaused(now), self.exchange(to, source));
         let may_be_awaited = exchange.awaited_until >= Some(unpaused);
@@ -178,6 +193,8 @@ impl Rates {
     fn replied(&mut self, ended: &EndedRequest<'_>, history: &History) {
         let &EndedRequest { node, request, reply, .. } = ended;
         let profile = &history[node].profile;
+        // What it next reports reading may be this reply, and not an earlier one that it passed over.
+        self.exchange(node, request.to).misled_at.take_if(|_| history[node].wire.reports_reading);
         // A node may stop reading a reply once it has a full answer, or has counted enough parts.
         if profile.defences.bans.is_some_and(|bans| bans.for_wrong_distances)
             && misplaced(ended).next().is_some()
@@ -187,9 +204,15 @@ impl Rates {
             && !history.is_excused(Excuses::UNSEEN_END_OF_WAITING, node, handling.from, request.started)
             && !request.progress.challenged
         {
+            self.exchange(node, request.to).misled_at = Some(history[node].unpaused(history.now));
+        }
+    }
+
+    fn read_reply(&mut self, node: NodeId, from: SocketAddr, history: &History) {
+        if self.exchange(node, from).misled_at.take().is_some() {
             self.ban(
                 node,
-                canonical(request.to).ip(),
+                canonical(from).ip(),
                 "a peer was served after it had given wrong distances",
                 history,
             );

@@ -132,6 +132,25 @@ fn wrong_distances_must_be_dropped_and_lead_to_a_ban() {
 }
 
 #[test]
+fn a_ban_for_wrong_distances_is_owed_only_for_a_reply_that_was_read() {
+    fn read(fixture: &mut Fixture, peer: NodeId) {
+        fixture.emit(ADA, Event::Wire(WireEvent::ReplyRead { from: addr(peer) }));
+    }
+    let served = |then: fn(&mut Fixture)| {
+        let mut fixture = defended(Check::DefencesKept, Defences { bans: BANS, ..Defences::NONE });
+        let profile =
+            Profile { challenge_expires_within: secs(2), ..Profile::clone(&fixture.history()[ADA].profile) };
+        fixture.set_profile(ADA, profile).mislead();
+        then(&mut fixture);
+        fixture.wait(secs(5)).knock(BOB, 1, true).failed_checks().len()
+    };
+    assert_eq!(served(|_| {}), 1);
+    assert_eq!(served(|fixture| read(fixture, BOB)), 1);
+    assert_eq!(served(|fixture| read(fixture, CAL)), 0);
+    assert_eq!(served(|fixture| _ = fixture.send(ADA, BOB, kind::Challenge, Vec::new())), 0);
+}
+
+#[test]
 fn a_filter_excuses_and_forbids_what_it_rejects() {
     let filtered = |check| {
         let mut fixture = defended(check, Defences { filters_table: true, ..Defences::NONE });

@@ -18,7 +18,9 @@ use old_keys::OldKeys;
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, Event, PeerTag, RecordTag, RecordTags, Reply, RequestId, kind};
+use seedbed_node::discovery::{
+    Digest, Event, PeerTag, RecordTag, RecordTags, Reply, RequestId, WireEvent, kind,
+};
 
 const CHECK: Check = Check::DeliveryHandled;
 
@@ -33,6 +35,10 @@ struct Owed {
     is_answered: bool,
     sent_at: VirtualTime,
     arrived_at: VirtualTime,
+    /// The same on the node's unpaused clock.
+    arrived_unpaused: VirtualTime,
+    /// Its digest, if it is a handshake.
+    handshake: Option<Digest>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -74,8 +80,10 @@ pub(super) struct DeliveryHandled {
     unaccepted: NodeMap<Vec<Owed>>,
     /// When the last handshake arrived that a node may have accepted unseen before it challenged that peer.
     challenged_after: FxHashMap<(NodeId, NodeId), VirtualTime>,
-    /// The handshakes that carry no request.
-    replying_handshakes: FxHashSet<Digest>,
+    /// The handshakes that carry no request, or one that was answered before a tap showed them to be accepted.
+    idle_handshakes: FxHashSet<Digest>,
+    /// The handshake that the next acceptance is about, if a tap has said so.
+    accepting: Option<Digest>,
     coming: ComingAnswers,
     old_keys: OldKeys,
     /// When each node last got what can be a part of a reply from a peer that is not ours.
@@ -88,14 +96,15 @@ pub(super) struct DeliveryHandled {
 
 impl Default for DeliveryHandled {
     fn default() -> Self {
-        let (latest, unaccepted, replying_handshakes, coming, foreign_part_at, was_prompt, woken) =
+        let (latest, unaccepted, idle_handshakes, coming, foreign_part_at, was_prompt, woken) =
             Default::default();
         DeliveryHandled {
             latest,
             duties: Duties::new(CHECK),
             unaccepted,
             challenged_after: FxHashMap::default(),
-            replying_handshakes,
+            idle_handshakes,
+            accepting: None,
             coming,
             old_keys: OldKeys::default(),
             foreign_part_at,
@@ -126,7 +135,7 @@ impl Checker for DeliveryHandled {
                 self.woken = Some((node, history.now, history.position));
                 self.defer_latest(history, findings);
             }
-            Observation::ForgedPart { node, peer } => self.coming.forget_rivals(node, peer, history),
+            Observation::ForgedPart { node, peer, .. } => self.coming.forget_rivals(node, peer, history),
             Observation::Crashed { .. } => self.defer_latest(history, findings),
             Observation::ReadLate { node, since }
                 if history.is_excused(Excuses::DROPPING, node, None, history.now) =>
@@ -140,6 +149,7 @@ impl Checker for DeliveryHandled {
             Observation::Emitted { node, event } => match *event {
                 Event::Encrypted { key, .. } => self.coming.encrypted(node, key, history),
                 Event::Packed(records) => self.coming.packed(node, records, history),
+                Event::Wire(WireEvent::Accepting { handshake }) => self.accepting = Some(handshake),
                 Event::HandshakeAccepted { peer } => {
                     self.accepted(node, peer, history.now, history, findings)
                 }
@@ -169,6 +179,7 @@ impl Checker for DeliveryHandled {
                     owed.act == Act::Complete(ended.request.id)
                         && (ended.reply.is_complete()
                             || may_queue
+                            || (member.may_lag && owed.arrived_unpaused == member.unpaused(history.now))
                             || member.has_just_read(owed.arrived_at, history.now))
                 };
                 self.pay(ended.node, is_paid, history, findings);
@@ -237,7 +248,7 @@ impl DeliveryHandled {
             kind::Handshake => {
                 self.old_keys.handshake_sent(from, to, self.coming.key(from, history), history);
                 if history.may_be_replying(from, to) {
-                    self.replying_handshakes.insert(Digest::of(payload));
+                    self.idle_handshakes.insert(Digest::of(payload));
                 }
             }
             kind::Pong | kind::Nodes | kind::TalkReply => {
@@ -269,6 +280,12 @@ impl DeliveryHandled {
                     && let Some(key) = self.coming.key(from, history)
                 {
                     self.old_keys.answered(from, to, key, owed.sent_at, history);
+                }
+                if history[from].profile.reports.wire {
+                    let latest = self.latest.iter().filter(|it| (it.0, it.2) == (from, Binds::IfAccepted));
+                    let unaccepted = latest.map(|it| &it.1).chain(&*self.unaccepted.get_mut(from));
+                    self.idle_handshakes
+                        .extend(unaccepted.filter(|owed| is_paid(owed)).filter_map(|owed| owed.handshake));
                 }
                 self.pay(from, is_paid, history, findings);
             }
@@ -355,7 +372,7 @@ impl DeliveryHandled {
                     && earlier_at.is_some_and(|at| now <= at + member.profile.command_deadline);
                 let is_owed = can_answer
                     && !astray
-                    && !self.replying_handshakes.contains(&Digest::of(payload))
+                    && !self.idle_handshakes.contains(&Digest::of(payload))
                     && (member.profile.reports.handshakes
                         || history
                             .challenges
@@ -374,7 +391,18 @@ impl DeliveryHandled {
         };
         let is_asked = !matches!(act, Act::Complete(_)) && label.kind != kind::Opener && !may_be_mistaken;
         let request = is_asked.then(|| history.request_in(datagram)).flatten();
-        let owed = Owed { peer, act, request, is_answered: false, sent_at, arrived_at: now };
+        let (arrived_unpaused, handshake) =
+            (member.unpaused(now), (act == Act::AnswerHandshake).then(|| Digest::of(payload)));
+        let owed = Owed {
+            peer,
+            act,
+            request,
+            is_answered: false,
+            sent_at,
+            arrived_at: now,
+            arrived_unpaused,
+            handshake,
+        };
         if binds == Binds::Yes {
             findings.exercise(owed.rule());
         }
@@ -382,7 +410,7 @@ impl DeliveryHandled {
     }
 
     /// Holds a node to the request in the peer's last handshake, if that had been sent by this time. A tap shows
-    /// that a handshake was accepted only when its keys are first used, which may be for a retry.
+    /// that a handshake was accepted only when its keys are first used, which may be for a retry, or after another has come.
     fn accepted(
         &mut self,
         node: NodeId,
@@ -391,8 +419,10 @@ impl DeliveryHandled {
         history: &History,
         findings: &mut Findings,
     ) {
+        let named = self.accepting.take();
         let binds = |owed: &Owed| {
             history[owed.peer].tag() == Some(peer)
+                && (named.is_none() || named == owed.handshake)
                 && owed.sent_at <= sent_by
                 && !history.is_excused(Rule::RequestAnswered, node, None, owed.arrived_at)
         };
@@ -426,7 +456,7 @@ impl DeliveryHandled {
         let member = &history[node];
         let was_held_up = |owed: &Owed| {
             member.has_just_read(owed.arrived_at, history.now)
-                || history.is_excused(Excuses::HELD_UP, node, None, owed.arrived_at)
+                || history.is_excused(Excuses::INTERRUPTED, node, None, owed.arrived_at)
         };
         let is_settled = |owed: &Owed| is_paid(owed) && (!is_prompt || was_held_up(owed));
         if self.duties.close_all(node, is_settled, findings) || latest.is_some() {

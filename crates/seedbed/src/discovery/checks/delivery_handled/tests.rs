@@ -781,3 +781,28 @@ fn a_late_acceptance_may_be_of_the_handshake_before_a_challenge() {
     answered(millis(1)).holds();
     answered(COMMAND_DEADLINE + millis(1)).fails(DEAF);
 }
+
+#[test]
+fn a_late_acceptance_binds_only_the_handshake_that_it_names() {
+    fn accept<'a>(fixture: &'a mut Fixture, handshake: &Packet) -> &'a mut Fixture {
+        fixture
+            .wait(millis(10))
+            .wake(ADA)
+            .emit(ADA, Event::Wire(WireEvent::Accepting { handshake: handshake.digest() }));
+        fixture.emit(ADA, Event::HandshakeAccepted { peer: tag(BOB) }).wait(secs(1))
+    }
+    // Ada answers the request in the second handshake under older keys. Then a copy arrives, which she ignores.
+    let copied = |copy: usize, accepted: usize| {
+        let mut fixture =
+            Fixture::with(Check::DeliveryHandled, Profile { reports: Reports::TAPPED, ..PROFILE });
+        let request = fixture.ask_on_wire(BOB, ADA, Query::Ping);
+        let handshakes = [(); 2].map(|()| fixture.handshake(BOB, ADA));
+        let answer = Event::Answered { peer: tag(BOB), wire_id: request.wire_id(), records: records([]) };
+        fixture.deliver(&handshakes[1]).emit(ADA, answer).send(ADA, BOB, kind::Pong, Vec::new());
+        accept(fixture.wait(millis(10)).duplicate(&handshakes[copy]), &handshakes[accepted]);
+        fixture
+    };
+    copied(0, 1).undecided();
+    copied(1, 1).undecided();
+    copied(0, 0).fails("the request in a handshake was ignored");
+}

@@ -3,23 +3,11 @@
 use std::collections::BTreeSet;
 
 use crate::group::{GroupId, Signature};
-use crate::schedule::{Action, Decision, Fate, Impairment, Step};
+use crate::needs::{AFTER_DUPLICATE, NEEDS, PossibleNeeds};
 use crate::{Failure, FailureSummary, Participant, Reproduction};
 
-const AFTER_RESTART: &str = "after a restart";
-
-const AFTER_DUPLICATE: &str = "after a duplicate";
-
-const AFTER_FORGERY: &str = "after a forged datagram";
-
-const WITH_FAULT_POINT: &str = "with a fault point on";
-const WITH_SKEW: &str = "with a skewed calendar";
-
-const WITH_BAD_PEER: &str = "with a bad peer";
-
-/// Every circumstance that names the fault which a shrunk schedule needs.
-const NEEDS: [&str; 6] =
-    [AFTER_RESTART, AFTER_DUPLICATE, AFTER_FORGERY, WITH_SKEW, WITH_BAD_PEER, WITH_FAULT_POINT];
+/// From this revision of the simulator's rules on, the order of a schedule's decisions does not choose among its needs.
+const NEEDS_ARE_RANKED: u32 = 5;
 
 /// The only circumstance of a wide group.
 const AFTER_FAILURE: &str = "after another failure";
@@ -52,14 +40,41 @@ impl FailureSummary {
         signatures.flat_map(|it| self.groups_of(it)).chain(self.wide_group()).collect()
     }
 
-    /// The signature's id, and its site's. The fault that a follower needs is not known, so it also has the id for each need.
+    /// The signature's id, and its site's. If the fault that it needs is not known, it also has the id for each possible one.
     fn groups_of(&self, signature: Signature) -> Vec<GroupId> {
-        let with_need = NEEDS.iter().filter(|_| self.is_follower).map(|&need| {
-            let mut signature = signature.clone();
-            signature.circumstances.push(need.into());
-            signature.group()
-        });
-        [signature.group()].into_iter().chain(with_need).chain(signature.site_group()).collect()
+        let possible = self.with_each_need(&signature).into_iter().map(|it| it.group());
+        [signature.group()].into_iter().chain(possible).chain(signature.site_group()).collect()
+    }
+
+    /// The signature with no need and with each possible one, unless its need is known. Releases before 0.7.0 did not
+    /// note those of a follower.
+    fn with_each_need(&self, signature: &Signature) -> Vec<Signature> {
+        let needs = match &self.possible_needs {
+            Some(possible) => possible.kinds.iter().map(String::as_str).collect(),
+            None if self.is_follower => NEEDS.to_vec(),
+            None => return Vec::new(),
+        };
+        let mut plain = signature.clone();
+        plain.circumstances.pop_if(|last| needs.contains(&last.as_str()));
+        let with = |&need: &&str| Signature {
+            circumstances: [&plain.circumstances[..], &[need.into()]].concat(),
+            ..plain.clone()
+        };
+        [plain.clone()].into_iter().chain(needs.iter().map(with)).collect()
+    }
+
+    /// Each failure that it may be, if it is [undecided](PossibleNeeds::is_undecided), and otherwise none.
+    pub(crate) fn possibilities(&self) -> Vec<Self> {
+        if !self.possible_needs.as_ref().is_some_and(|it| it.is_undecided) {
+            return Vec::new();
+        }
+        let possible_needs = self.is_follower.then(PossibleNeeds::default);
+        let decided = |Signature { circumstances, .. }| Self {
+            circumstances,
+            possible_needs: possible_needs.clone(),
+            ..self.clone()
+        };
+        self.with_each_need(&self.signature()).into_iter().map(decided).collect()
     }
 }
 
@@ -106,13 +121,13 @@ impl Reproduction {
         self.rules > 0 && self.failure.is_of_own_check()
     }
 
-    /// The [need](Decision::need) that its group names, if it names one. Any other need outranks a duplicate.
+    /// The [need](crate::schedule::Decision::need) that its group names, if it names one.
     pub fn needed_fault(&self) -> Option<&'static str> {
-        let schedule = self.schedule.whole().filter(|_| self.is_grouped_by_need())?;
-        let is_spare =
-            |each: &Decision| matches!(each, Decision::Step(step) if self.spare_steps.contains(&step.id));
-        let needs = schedule.decisions.iter().filter(|each| !is_spare(each)).filter_map(Decision::need);
-        needs.min_by_key(|&need| need == AFTER_DUPLICATE)
+        let needs = self.schedule.whole().filter(|_| self.is_grouped_by_need())?.needs(&self.spare_steps);
+        match self.rules >= NEEDS_ARE_RANKED {
+            true => needs.min_by_key(|need| NEEDS.iter().position(|each| each == need)),
+            false => needs.min_by_key(|&need| need == AFTER_DUPLICATE),
+        }
     }
 }
 
@@ -143,28 +158,5 @@ impl Failure {
             .filter(|word| !is_value(word) && !names.contains(word))
             .map(String::from)
             .collect()
-    }
-}
-
-impl Decision {
-    /// The circumstance of a failure that needs this decision. Losses, delays, pauses and partitions can stand in for
-    /// each other, so they are left unsaid.
-    pub fn need(&self) -> Option<&'static str> {
-        match self {
-            Self::Step(Step { action: Action::Restart { .. } | Action::Redeploy { .. }, .. }) => {
-                Some(AFTER_RESTART)
-            }
-            Self::Datagram { fate: Fate::Duplicate(_), .. } => Some(AFTER_DUPLICATE),
-            Self::Datagram { fate: Fate::Damage(_) | Fate::Forge(..), .. } => Some(AFTER_FORGERY),
-            Self::Step(Step { action: Action::Impair { impairment, .. }, .. }) => match impairment {
-                Impairment::Skew(_) => Some(WITH_SKEW),
-                Impairment::FaultPoint(_) => Some(WITH_FAULT_POINT),
-                // Silence is one more way to lose datagrams.
-                Impairment::Misconduct(seedbed_node::Misconduct::Silence) => None,
-                Impairment::Misconduct(_) => Some(WITH_BAD_PEER),
-                _ => None,
-            },
-            _ => None,
-        }
     }
 }

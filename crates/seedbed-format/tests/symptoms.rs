@@ -34,6 +34,7 @@ impl Panic {
             cause: "a node panicked".into(),
             circumstances: [site].into_iter().chain(input).collect(),
             is_follower: false,
+            possible_needs: None,
             former: None,
             message: format!("{}{}", TEMPLATES[self.template], self.name),
             shrunk: None,

@@ -34,6 +34,7 @@ fn main() -> std::io::Result<()> {
     let shrunk = Some(Shrunk { nodes: 2, decisions: 3 });
     let failure = FailureSummary {
         is_follower: false,
+        possible_needs: None,
         former: None,
         check: "check".into(),
         cause: "cause".into(),

@@ -64,7 +64,7 @@ impl Runner {
         (candidates.witness, candidates.deadline) = (witness.clone(), deadline);
         let (shrunk, crowd) = shrink_again(&trace.run, failed, is_large, effort, &mut candidates)?;
         let Candidates { unfinished_attempt, .. } = candidates;
-        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps, .. } = shrunk;
+        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps, possible_needs, .. } = shrunk;
         let is_unchanged = before.as_ref() == Some(&schedule);
         let round = Round { found: None, is_out_of_budget, crowd, is_unchanged };
         // Two more replays of a crowd would give only what is stored already.
@@ -77,7 +77,7 @@ impl Runner {
             (_, Evidence::Failed(artifacts)) => {
                 let (artifact, _) = artifacts.split_off_first();
                 let shrunk = Reproduction { spare_steps, ..artifact.shrunk.with_every_declared_step() };
-                Some(Artifact { shrunk, is_follower, unfinished_attempt, ..artifact })
+                Some(Artifact { shrunk, is_follower, possible_needs, unfinished_attempt, ..artifact })
             }
             (_, Evidence::Diverged(both)) => {
                 expect_log(both.first.log.hash, both.second.log.hash).map(|()| None)?

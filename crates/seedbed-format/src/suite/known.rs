@@ -112,10 +112,27 @@ impl KnownFailures {
         !verdict.failures.is_empty() && verdict.failures.iter().all(is_known)
     }
 
-    /// Whether a run of `scenario` passed, or had known failures only and was not cut short.
+    /// Whether a run of `scenario` passed, or had known failures only and nothing [leaves it in doubt](Self::doubt_of).
     pub fn accepts(&self, scenario: &str, verdict: &Verdict) -> bool {
         verdict.outcome == RunOutcome::Pass
-            || (self.lists_all(scenario, verdict) && verdict.shortfall().is_none())
+            || (self.lists_all(scenario, verdict) && self.doubt_of(scenario, verdict).is_none())
+    }
+
+    /// Why a run of `scenario` may have a failure that is not known, even if all seem to be, as a clause. It was cut short,
+    /// or an undecided failure may have an id that is not listed.
+    pub fn doubt_of(&self, scenario: &str, verdict: &Verdict) -> Option<String> {
+        let possible = verdict.failures.iter().flat_map(FailureSummary::possibilities);
+        let unlisted = possible.filter(|it| self.entry_for(scenario, it).is_none());
+        let unlisted = Vec::from_iter(unlisted.map(|it| format!("{} ({})", it.group(), it.signature())));
+        verdict.shortfall().map(String::from).or_else(|| {
+            (!unlisted.is_empty()).then(|| {
+                format!(
+                    "a failure is undecided, since it stayed too large to tell which fault it needs. It may be of the group \
+                     {}. Give its bug a check of its own, or list that too",
+                    unlisted.join(" or ")
+                )
+            })
+        })
     }
 }
 

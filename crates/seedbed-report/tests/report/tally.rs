@@ -19,6 +19,7 @@ fn failure(cause: &str, nodes: u32) -> Verdict {
     let shrunk = Some(Shrunk { nodes, decisions: 1 });
     let failure = FailureSummary {
         is_follower: false,
+        possible_needs: None,
         former: None,
         check: "check".into(),
         cause: cause.into(),

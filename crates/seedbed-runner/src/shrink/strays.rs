@@ -4,12 +4,9 @@
 //! lose the one that caused its failure, and fail from the other, or from a bug that needs no fault.
 
 use super::case::Case;
-use super::draft::Draft;
+use super::needs::{SAME_OCCASION, without_need};
 use super::trials::Trials;
-use std::time::Duration;
-
-/// Removing faults can move a failure by this much, although it is the same one.
-const SAME_OCCASION: Duration = Duration::from_millis(250);
+use std::collections::BTreeSet;
 
 /// A kind of fault that `small` needs and the original's own failure does not, and the original without that kind.
 pub(super) fn borrowed_need<E>(
@@ -32,26 +29,12 @@ pub(super) fn borrowed_need<E>(
     Ok(None)
 }
 
-/// Whether `small` fails in other words than the original, and with other kinds of fault. The original's own failure may
-/// then belong to another group.
+/// Whether `small` fails in other words than the original, and either has a fault that names a need. The original's own
+/// failure may then belong to another group.
 pub(super) fn may_be_another_bug(original: &Case, small: &Case) -> bool {
     original.failure.is_of_own_check()
         && small.wording != original.wording
-        && small.chosen_needs() != original.chosen_needs()
-}
-
-/// The case without one kind of fault. The others may have waited for events that then no longer happen, so they get
-/// plain times, unless the run is too long to survey.
-fn without_need<E>(trials: &mut Trials<'_, E>, case: &Case, need: &str) -> Result<Option<Case>, E> {
-    if case.is_long() {
-        return trials
-            .replay(case, case.schedule_with(|each| case.declares(each) || each.need() != Some(need)));
-    }
-    let Some(survey) = trials.survey(case, &case.present())? else { return Ok(None) };
-    let mut draft = Draft::new(case, &survey, []);
-    draft.decisions.retain(|(_, decision)| decision.need() != Some(need));
-    let Some(found) = trials.follow(case, draft.sketch(SAME_OCCASION))? else { return Ok(None) };
-    trials.replay(case, found.schedule)
+        && [original, small].iter().any(|case| !case.needs(&BTreeSet::new()).is_empty())
 }
 
 /// What a case's failure says, apart from its time.

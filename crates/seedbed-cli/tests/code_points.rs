@@ -91,6 +91,50 @@ fn store(sim: &mut Sim<Store>) -> Outcome {
     sim.never("the store is corrupt", event!(())).during(secs(10))
 }
 
+/// Reports a write that fails, unless it is `mended`. Only a `fallible` one has the fault point.
+struct Journal(String);
+
+impl Node for Journal {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    fn boot(code: &String, cx: &mut Context<()>) -> Self {
+        cx.set_timer(millis(100), 0);
+        Self(code.clone())
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        if self.0.contains("fallible")
+            && fault_point!("the journal's write fails")
+            && !self.0.contains("mended")
+        {
+            cx.emit(&());
+        }
+        cx.set_timer(millis(100), 0);
+    }
+}
+
+#[seedbed::scenario(faults = [fault_point], params(code = "fallible"))]
+fn journal(sim: &mut Sim<Journal>) -> Outcome {
+    let code = sim.param("code")?;
+    sim.start("ada", code);
+    sim.never("a record is lost", event!(())).during(secs(10))
+}
+
+#[test]
+fn losing_the_fault_point_that_a_failure_needs_is_no_fix() {
+    let project = Project::new();
+    let file = &project.run("journal --seeds 40").exits(100).last("group")["artifact"];
+    let replay =
+        |how, code| project.sh(&format!("seedbed replay {file} {how} --build ./build --set code={code}"));
+    replay("--shrunk --adapt", "fallible,mended").exits(0);
+    replay("--shrunk --adapt", "plain").exits(106).says("needs the fault point `the journal");
+    replay("--bisect", "plain").exits(125);
+}
+
 struct Threads;
 
 impl BlockingNode for Threads {

@@ -50,6 +50,7 @@ fn canary(run: u64, case: &str) -> Lease {
         shards: 0,
         proves: false,
         known: Default::default(),
+        ranges: Default::default(),
         may_wait: false,
         earlier_cpu: Duration::ZERO,
     }

@@ -51,6 +51,8 @@ impl Coverage {
     pub const HARDWARE_ENTROPY: &str = "the processor's entropy";
     /// The situation that counts the calls of nodes which run as real processes.
     pub const CALLS_OF_EXECUTABLES: &str = "calls of executables";
+    /// How those begin that count how often a `fault_point!` was passed while it was on. Its name follows.
+    pub const FAULT_POINT_ON: &str = "fault_point! on: ";
     /// How the situations begin that count work which succeeded.
     pub const WORK_DONE: &str = "work done: ";
     /// The same for work that did not.

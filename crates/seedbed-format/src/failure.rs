@@ -69,6 +69,11 @@ impl Failure {
     /// How the name of a site begins if it may stand for several places, as the call of a macro does.
     pub const SHARED: &str = "shared ";
 
+    /// Whether a user chose the words of its message. Other messages tell of the run, and so change with shrinking.
+    pub fn has_users_words(&self) -> bool {
+        self.is_of_own_check() && !self.is_overdue()
+    }
+
     /// Whether it is a failure of a scenario's own check, as opposed to a kit's or the simulator's.
     pub fn is_of_own_check(&self) -> bool {
         self.location.is_some()

@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::run::{Run, Strategy};
-use crate::setting::{Seeds, Setting, SettingError};
+use crate::setting::{Ranges, Seeds, Setting, SettingError};
 
 /// The runs of one scenario over a range of seeds. A `[[runs]]` table of a suite has one for each range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,13 @@ impl Series {
             strategy: self.strategy,
             seed,
         }
+    }
+
+    /// Those of its settings from which each run draws.
+    pub fn ranges(&self) -> Ranges {
+        let mut ranges = self.settings.clone();
+        ranges.retain(|_, setting| matches!(setting, Setting::Drawn { .. }));
+        ranges
     }
 
     /// The runs that draw the least and the greatest value of each range, among the first 100,000 seeds.
@@ -108,6 +115,11 @@ impl Plan {
     pub fn run(&self, index: u64) -> Option<Run> {
         let (start, series) = self.series_of(index)?;
         Some(series.run(series.seeds.first() + (index - start)))
+    }
+
+    /// The ranges from which the run at `index` draws.
+    pub fn ranges_of(&self, index: u64) -> Ranges {
+        self.series_of(index).map(|(_, series)| series.ranges()).unwrap_or_default()
     }
 
     /// The series that has the run at `index`, with the index of its first run.

@@ -3,6 +3,7 @@
 //! A drawn value depends on the seed and the parameter's name alone, so `seedbed run --seed 17` with a
 //! suite's settings is the very run that the sweep made of seed 17.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
@@ -103,6 +104,9 @@ pub enum Setting {
         unit: String,
     },
 }
+
+/// The settings from which a run drew its parameters, by name. None is fixed.
+pub type Ranges = BTreeMap<String, Setting>;
 
 impl Setting {
     /// Whether `value` is its fixed text, or lies within its range.

@@ -42,7 +42,7 @@ pub struct SweepFolder {
 /// How hard to look for an example's failure on the other sweep's build.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Search {
-    /// Whether that build fails in the same words under the schedule as it is.
+    /// Whether that build fails in the same words under the run's own schedule and the shrunk one, as they are.
     Exact,
     /// Whether that build fails in this very race: under the schedule or with its timing moved, and in the same words.
     Close,
@@ -72,6 +72,14 @@ pub enum Trial {
     /// Enough fresh runs lack the failure too, as this clause says. Its JSON is that of [`Passes`](Self::Passes).
     #[serde(untagged)]
     RuledOut(#[serde(serialize_with = "as_passes")] String),
+    /// That build fails in the same way with its own sweep's settings, which these clauses name. Its JSON is that of
+    /// [`Fails`](Self::Fails).
+    #[serde(untagged)]
+    FailsWith(#[serde(serialize_with = "as_fails")] String),
+}
+
+fn as_fails<S: serde::Serializer>(_: &str, to: S) -> Result<S::Ok, S::Error> {
+    Trial::Fails.serialize(to)
 }
 
 fn as_passes<S: serde::Serializer>(_: &str, to: S) -> Result<S::Ok, S::Error> {
@@ -169,7 +177,9 @@ impl Comparison {
                 None => Trial::Untried("the group has no artifact".into()),
             });
             let findings = match trial {
-                None | Some(Trial::Fails) => Findings::of(group.id, [old, new], &shared, &mut try_example),
+                None | Some(Trial::Fails | Trial::FailsWith(_)) => {
+                    Findings::of(group.id, [old, new], &shared, &mut try_example)
+                }
                 Some(_) => Findings::default(),
             };
             let file = findings.example().cloned().or(file);
@@ -253,7 +263,7 @@ impl ComparedGroup {
         let (before, after) = (old.group(group.id), new.group(group.id));
         let status = match (before, after) {
             _ if findings.hidden_bug.is_some() => Change::New,
-            _ if trial == Some(Trial::Fails) => Change::Still,
+            _ if matches!(trial, Some(Trial::Fails | Trial::FailsWith(_))) => Change::Still,
             _ if matches!(
                 trial,
                 Some(Trial::OutOfTime | Trial::Prevented(_) | Trial::Unfinished(_) | Trial::Alike(_))
@@ -337,6 +347,11 @@ impl fmt::Display for ComparedGroup {
             Some(Trial::Fails) => {
                 writeln!(f, "  a failure of this group was found on the {other} build too")?
             }
+            Some(Trial::FailsWith(settings)) => writeln!(
+                f,
+                "  a failure of this group was found on the {other} build too{}",
+                printable(settings)
+            )?,
             Some(Trial::Passes) => {
                 writeln!(f, "  its example does not fail in this way on the {other} build")?
             }

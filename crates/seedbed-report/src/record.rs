@@ -9,7 +9,7 @@ use crate::measurements::Distribution;
 use crate::tally::{Objection, Tally, hash_of_run};
 use seedbed_format::{
     Digest, FailureSummary, GroupId, KnownFailure, KnownFailures, Plan, Provenance, RaisedLimits, Run,
-    Signature,
+    Series, Signature,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -91,7 +91,8 @@ pub struct SweepRecord {
     pub subject: Subject,
     /// How many runs of each scenario passed or failed.
     pub runs: BTreeMap<String, u64>,
-    /// The same for each series of its plan, in order. Release 0.5.0 and earlier ones do not say.
+    /// The same for each series of its plan, in order. One of a table that must fail has none. Release 0.5.0 and earlier
+    /// ones do not say.
     #[serde(default)]
     pub runs_by_series: Vec<u64>,
     /// The groups of failures, the new ones first.
@@ -232,6 +233,13 @@ impl SweepRecord {
             self.known.0.iter().any(|entry| lists(scenario, entry))
                 || group.known_failure.as_ref().is_some_and(|it| self.known.entry_for(scenario, it).is_some())
         })
+    }
+
+    /// The series of its plan that speak for its build. Those of a table that must fail do not, since their nodes are broken
+    /// on purpose, and nor does one of which no run was judged.
+    pub fn judged_series(&self) -> impl Iterator<Item = &Series> {
+        let all = self.subject.plan.series().enumerate();
+        all.filter(|&(at, _)| self.runs_by_series.get(at) != Some(&0)).map(|(_, (_, series))| series)
     }
 
     /// The run and the group of each example, by the name of its file.

@@ -117,7 +117,7 @@ impl KeptTrial<'_> {
         if self.fails.is_some_and(|check| failure.check == check) {
             return true;
         }
-        let (entry, name) = (self.known.entry_for(scenario, failure), self.file.display());
+        let (entry, name) = (self.known.excuse_for(scenario, failure), self.file.display());
         let tell = |group, reason| {
             (self.say)(&format!("KNOWN {group} is in the kept regression {name} too: {reason}"))
         };

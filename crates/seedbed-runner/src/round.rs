@@ -19,6 +19,8 @@ pub(crate) enum Purpose {
     Verdict,
     /// People, who read it as its group's example. That is worth the costly passes for a large failure.
     Example,
+    /// A trial on another build, which needs the run's own bug. Every candidate keeps the words of the failure.
+    Trial,
 }
 
 /// The failure that a round begins with.
@@ -62,9 +64,11 @@ impl Runner {
         let witness = start.witness.map(|wanted| WantedWitness { subject: None, ..wanted });
         let mut candidates = Candidates::new(self);
         (candidates.witness, candidates.deadline) = (witness.clone(), deadline);
-        let (shrunk, crowd) = shrink_again(&trace.run, failed, is_large, effort, &mut candidates)?;
+        let (shrunk, crowd) =
+            shrink_again(&trace.run, failed, is_large, purpose == Purpose::Trial, effort, &mut candidates)?;
         let Candidates { unfinished_attempt, .. } = candidates;
-        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps, possible_needs, .. } = shrunk;
+        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps, possible_needs, .. } =
+            shrunk;
         let is_unchanged = before.as_ref() == Some(&schedule);
         let round = Round { found: None, is_out_of_budget, crowd, is_unchanged };
         // Two more replays of a crowd would give only what is stored already.

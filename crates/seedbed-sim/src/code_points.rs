@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use seedbed_format::Coverage;
 use seedbed_machine::fault_points::FaultPoints;
 use seedbed_node::FaultPoint;
 use seedbed_node::code_points::ALL;
@@ -38,12 +39,12 @@ impl Passes {
     pub fn report(&self, reached: &mut BTreeMap<String, u64>) {
         for (index, point) in (0..).zip(ALL.iter()) {
             let states = match point.fault {
-                None => &[("reached!", false)][..],
-                Some(_) => &[("fault_point! off", false), ("fault_point! on", true)],
+                None => &[("reached!: ", false)][..],
+                Some(_) => &[("fault_point! off: ", false), (Coverage::FAULT_POINT_ON, true)],
             };
             for &(state, is_on) in states {
                 let times = self.0.get(&(index, is_on)).unwrap_or(&0);
-                *reached.entry(format!("{state}: {}", point.name)).or_default() += times;
+                *reached.entry(format!("{state}{}", point.name)).or_default() += times;
             }
         }
     }

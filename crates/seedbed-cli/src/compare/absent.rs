@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::Context;
-use seedbed_format::{GroupId, Run, Trace};
+use seedbed_format::{GroupId, Run, Series, Trace};
 use seedbed_report::SweepFolder;
 use seedbed_runner::{Build, Options, Runner};
 
@@ -41,6 +41,8 @@ impl AbsentExamples {
         };
         let mut runner = Runner::start(&build, options)?;
         runner.set_known(sweep.record.known.symptoms_for(&run.scenario));
+        let series = sweep.record.judged_series().find(|it| it.run(run.seed) == run);
+        runner.set_ranges(series.map(Series::ranges).unwrap_or_default());
         let judged = runner.try_run(&run)?;
         let index = judged.verdict.failures.iter().position(|failure| failure.group() == group);
         let trace = index.and_then(|index| judged.trace.of_failure(index));

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use seedbed_format::protocol::ProtocolError;
-use seedbed_format::{Digest, Parameter, Plan, RaisedLimits, Run, Series, Setting, Trace};
-use seedbed_report::{Comparison, Search, Subject, SweepFolder, Trial};
+use seedbed_format::{Artifact, Digest, Parameter, RaisedLimits, Run, Series, Setting, Trace};
+use seedbed_report::{Comparison, Search, SweepFolder, SweepRecord, Trial};
 use seedbed_runner::{
     Activity, Build, Error, Executor, Options, Order, Presence, Priority, Runner, Staleness, Worker,
 };
@@ -121,12 +121,11 @@ impl Trials {
         let build = self.build_in(&sweep.path, subject.build.parse()?)?;
         let build = build.with_context(|| format!("it is not in {}", sweep.path.join("builds").display()))?;
         ensure!(!stored.artifact().is_some_and(|artifact| artifact.is_counted), "it was never shrunk");
-        let mut trace = as_in(subject, &stored);
+        let mut trace = as_in(&sweep.record, &stored);
         // A schedule belongs to one network and workload, so in another its passing would say nothing about the code.
         let is_alike = differences(&trace.run.parameters, &stored.run.parameters) == 0;
         ensure!(search == Search::Wide || is_alike, "its parameters differ");
-        let is_fair =
-            is_alike || has_edited_table(&own_sweep.record.subject.plan, &subject.plan, &stored.run);
+        let is_fair = is_alike || has_edited_table(&own_sweep.record, &sweep.record, &stored.run);
         let changes =
             String::from_iter(differing(&trace.run.parameters, &stored.run.parameters).map(|name| {
                 let [is, was] =
@@ -136,11 +135,13 @@ impl Trials {
         let mut runner = Runner::start(&build, options.clone())?;
         // That says nothing about its code, as a missing scenario would.
         runner.check_is_recent().map_err(|error| anyhow!("{error}"))?;
-        let as_trial = |fails| if fails { Trial::Fails } else { Trial::Passes };
-        match search {
-            Search::Exact => return Ok(as_trial(runner.fails_under_schedule(&trace)?)),
-            Search::Close => return Ok(as_trial(runner.fails_in_same_race(&trace)?)),
-            Search::Wide => {}
+        if search != Search::Wide {
+            let author = || {
+                let own = own_build()?.context("its own build is not beside it")?;
+                Ok(Runner::start(&own, options.clone())?)
+            };
+            let fails = has_race(&mut runner, search, (&stored, &sweep.record), author)?;
+            return Ok(if fails { Trial::Fails } else { Trial::Passes });
         }
         let own = own_build()?;
         let presence = runner.look_for(&mut trace, &BTreeMap::new(), |trace| {
@@ -153,10 +154,35 @@ impl Trials {
             return Ok(Trial::Prevented("no table of that sweep has its parameters".into()));
         }
         Ok(match presence? {
-            Presence::Found => Trial::Fails,
+            Presence::Found if is_alike => Trial::Fails,
+            Presence::Found => Trial::FailsWith(changes),
             Presence::Absent(ruled_out) => Trial::RuledOut(format!("{ruled_out:#}{changes}")),
         })
     }
+}
+
+/// Whether the build of `runner`, which is that of the `other` sweep, has the very bug of a run's failure. Shrinking may have
+/// gone on to another bug of the group, so the `author` of the failure may have to give its run's own schedule.
+fn has_race(
+    runner: &mut Runner,
+    search: Search,
+    (stored, other): (&Trace, &SweepRecord),
+    author: impl FnOnce() -> anyhow::Result<Runner>,
+) -> anyhow::Result<bool> {
+    let shrunk = as_in(other, stored);
+    if search == Search::Exact {
+        return Ok(runner.fails_under_schedule(&shrunk)?
+            && runner.fails_under_schedule(&as_in(other, &author()?.with_own_schedule(stored)?))?);
+    }
+    if !stored.artifact().is_some_and(Artifact::has_changed_words) {
+        return Ok(runner.fails_in_same_race(&shrunk)?);
+    }
+    let mut author = author()?;
+    if runner.fails_under_schedule(&as_in(other, &author.with_own_schedule(stored)?))? {
+        return Ok(true);
+    }
+    let own = author.in_own_words(stored)?.context("it does not shrink in its run's own words")?;
+    Ok(runner.fails_in_same_race(&as_in(other, &own))?)
 }
 
 /// What a trial that ended with this error has shown.
@@ -189,13 +215,14 @@ fn is_unfinished(error: &anyhow::Error) -> bool {
 }
 
 /// A failure with the parameters and the limits that another sweep would give its run.
-fn as_in(subject: &Subject, stored: &Trace) -> Trace {
+fn as_in(sweep: &SweepRecord, stored: &Trace) -> Trace {
     let mut trace = stored.clone();
-    if let Some(series) = nearest_series(&subject.plan, &trace.run) {
+    if let Some(series) = nearest_series(sweep, &trace.run) {
         trace.run.parameters = parameters_in(series, &trace.run);
+        trace.ranges.retain(|name, range| series.settings.get(name) == Some(range));
     }
     forget_defaults(&mut trace);
-    let (own, other) = (trace.limits, subject.limits);
+    let (own, other) = (trace.limits, sweep.subject.limits);
     trace.limits = RaisedLimits { time: own.time.max(other.time), memory: own.memory.max(other.memory) };
     trace
 }
@@ -205,9 +232,9 @@ fn forget_defaults(trace: &mut Trace) {
     trace.artifact_mut().into_iter().flat_map(|it| &mut it.exposure).for_each(|it| it.defaults.clear());
 }
 
-/// Of the series in `plan` that have the scenario of `run`, the one that agrees with it most.
-fn nearest_series<'a>(plan: &'a Plan, run: &Run) -> Option<&'a Series> {
-    let series = plan.series().map(|(_, series)| series).filter(|series| series.scenario == run.scenario);
+/// Of the series that a sweep judged and that have the scenario of `run`, the one that agrees with it most.
+fn nearest_series<'a>(sweep: &'a SweepRecord, run: &Run) -> Option<&'a Series> {
+    let series = sweep.judged_series().filter(|series| series.scenario == run.scenario);
     series.min_by_key(|series| differences(&parameters_in(series, run), &run.parameters))
 }
 
@@ -220,9 +247,9 @@ fn parameters_in(series: &Series, run: &Run) -> BTreeMap<String, String> {
     series.settings.iter().map(value).collect()
 }
 
-/// Whether the `other` plan has fixed values in place of the fixed ones of `run`, so that a trial with them speaks for it. No
-/// value speaks for a range, and nor does a table that the run's `own` plan has as well.
-fn has_edited_table(own: &Plan, other: &Plan, run: &Run) -> bool {
+/// Whether the `other` sweep has fixed values in place of the fixed ones of `run`, so that a trial with them speaks for it. No
+/// value speaks for a range, and nor does a table that the run's `own` sweep has as well.
+fn has_edited_table(own: &SweepRecord, other: &SweepRecord, run: &Run) -> bool {
     nearest_series(other, run).is_some_and(|tried| {
         let parameters = parameters_in(tried, run);
         let is_drawn = |name: &String| {
@@ -230,7 +257,9 @@ fn has_edited_table(own: &Plan, other: &Plan, run: &Run) -> bool {
             tables.any(|table| matches!(table.settings.get(name), Some(Setting::Drawn { .. })))
         };
         !differing(&parameters, &run.parameters).any(is_drawn)
-            && own.series().all(|(_, it)| (&it.scenario, &it.settings) != (&tried.scenario, &tried.settings))
+            && own
+                .judged_series()
+                .all(|it| (&it.scenario, &it.settings) != (&tried.scenario, &tried.settings))
     })
 }
 

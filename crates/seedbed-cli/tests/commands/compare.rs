@@ -7,6 +7,7 @@ use seedbed_report::SweepRecord;
 use serde_json::Value;
 
 use crate::fixture::{Project, Said};
+use crate::known::budget;
 
 fn night(project: &Project, name: &str, arguments: &str) -> Said {
     project.run(&format!("polls --strategy dense --out {name} {arguments}"))
@@ -295,6 +296,65 @@ fn a_seed_that_has_begun_to_fail_is_no_pass_although_a_longer_delay_finds_the_ol
     let group = project.sh("seedbed compare monday tuesday --json").exits(106).last("group");
 
     assert!(group["newly_failing"]["missed"].as_u64() > Some(0), "{group}");
+}
+
+/// The old bug needs five losses. The edit brings one that needs a crowd, and so shrinks into the old one.
+#[seedbed::scenario(faults = [drop], params(words = ""))]
+fn a_large_bug_beside_a_small_one(sim: &mut seedbed::Sim<budget::Peer>) -> seedbed::Outcome {
+    let (old, words) = ("stale:loss:0:5", sim.param::<String>("words")?);
+    let is_edited = std::hint::black_box(&EDITION).ends_with(b"1");
+    budget::beat(sim, &if is_edited { format!("{old} {words}:loss:14:0") } else { old.into() }, 14, 2)
+}
+
+/// What `compare` says of that group, after nights with these arguments.
+fn beside_a_small_one(both: &str, [monday, tuesday]: [&str; 2]) -> Value {
+    let project = Project::new();
+    project.run(&format!("a_large_bug_beside_a_small_one {both} {monday} --out monday")).exits(100);
+    edit_build(&project);
+    project.run(&format!("a_large_bug_beside_a_small_one {both} {tuesday} --out tuesday")).exits(100);
+    project.sh("seedbed compare monday tuesday --json").last("group")
+}
+
+#[test]
+fn a_new_bug_in_other_words_is_new_although_its_examples_shrink_into_the_old_one() {
+    let group =
+        beside_a_small_one("--strategy dense --set words=overflow", ["--seeds 0..8", "--seeds 8..16"]);
+    assert_eq!(group["status"], "new", "{group}");
+}
+
+#[test]
+fn a_seed_that_has_begun_to_fail_is_tried_under_its_own_schedule() {
+    let group = beside_a_small_one("--strategy plain --set words=stale --seeds 0..12", ["", ""]);
+    let begun = &group["newly_failing"];
+    assert!(begun["runs"].as_u64() > Some(3) && begun["missed"] == begun["runs"], "{group}");
+}
+
+#[seedbed::scenario(params(defect = false, load = 0, length = 0))]
+fn overloaded_or_broken(sim: &mut seedbed::Sim<crate::planted::Asker>) -> seedbed::Outcome {
+    let (defect, load, _): (bool, u32, u32) =
+        (sim.param("defect")?, sim.param("load")?, sim.param("length")?);
+    sim.check("it copes", !defect && load < 90)
+}
+
+#[test]
+fn an_example_is_never_tried_with_a_planted_defect_and_other_settings_are_named() {
+    let project = Project::new();
+    let night = |name: &str, seeds: u32, settings: &str| {
+        let table = format!("[[runs]]\nscenario = 'overloaded_or_broken'\nseeds = {seeds}\nset =");
+        let suite = format!("{table} {{ {settings} }}\n{table} {{ defect = true }}\nfails = 'it copes'");
+        fs::write(project.path("suite.toml"), suite).unwrap();
+        project.run(&format!("--suite suite.toml --out {name}"))
+    };
+    night("monday", 2, "load = 50, length = 3").exits(0);
+    night("tuesday", 2, "load = 95, length = 4").exits(100);
+    project.sh("seedbed compare monday tuesday").exits(100).says("`load` was 95, and was tried as 50");
+
+    // This night missed the group, although its own settings reach it.
+    night("lucky", 2, "load = 99, length = 4").exits(100);
+    let mut record = SweepRecord::read(&project.path("lucky")).unwrap();
+    record.groups.clear();
+    fs::write(project.path("lucky/report.json"), serde_json::to_vec(&record).unwrap()).unwrap();
+    project.sh("seedbed compare lucky tuesday").says("build too; `load` was 95, and was tried as 99");
 }
 
 /// Panics in words that the edit changes.

@@ -1,7 +1,7 @@
 //! Known failures, in suites, in `seedbed run` and in `cargo test`.
 
 mod alarms;
-mod budget;
+pub mod budget;
 mod called;
 mod counted;
 mod evidence;

@@ -30,6 +30,7 @@ mod out;
 mod planted;
 mod pollers;
 mod profile;
+mod ranges;
 mod recipes;
 mod rediscovery;
 mod repeats;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::protocol::Usage;
-use seedbed_format::{Digest, Run, RunOutcome, Symptoms, Twin, Until, Verdict};
+use seedbed_format::{Digest, Ranges, Run, RunOutcome, Symptoms, Twin, Until, Verdict};
 use seedbed_runner::{Dispute, FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
@@ -432,6 +432,9 @@ pub struct Lease {
     /// The ids that the sweep lists as known in the run's scenario.
     #[serde(default)]
     pub known: Symptoms,
+    /// The ranges from which the run has drawn its parameters.
+    #[serde(default, skip_serializing_if = "Ranges::is_empty")]
+    pub ranges: Ranges,
     /// Whether the run may be handed back as [`JobResult::Later`].
     #[serde(default)]
     pub may_wait: bool,

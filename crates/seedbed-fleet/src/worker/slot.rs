@@ -173,6 +173,7 @@ fn execute(
             None => Started::new(task, options)?,
         };
         started.runner.set_known(task.lease.known.clone());
+        started.runner.set_ranges(task.lease.ranges.clone());
         let result = started.runner.proving(task.lease.proves, |runner| match &task.lease.audited {
             Some(AuditStage::Trace(saved)) => audit(runner, saved, &task.lease, alarm),
             Some(AuditStage::Dispute(dispute)) => {

@@ -36,6 +36,7 @@ fn lease(run: u64, memory: u64) -> Lease {
         shards: 0,
         proves: false,
         known: Default::default(),
+        ranges: Default::default(),
         may_wait: false,
         earlier_cpu: Duration::ZERO,
     }

@@ -101,6 +101,12 @@ impl KnownFailures {
         Some(self.entries_for(scenario, failure).min_by_key(|(_, entry)| entry.group != failure.group())?.1)
     }
 
+    /// The same, unless the failure is undecided and may have an id that is not listed.
+    pub fn excuse_for(&self, scenario: &str, failure: &FailureSummary) -> Option<&KnownFailure> {
+        let is_sure = failure.possibilities().iter().all(|it| self.entry_for(scenario, it).is_some());
+        self.entry_for(scenario, failure).filter(|_| is_sure)
+    }
+
     /// Whether an entry that covers a failure in `scenario` says [`ends_run`](KnownFailure::ends_run).
     pub fn lets_run_end(&self, scenario: &str, failure: &FailureSummary) -> bool {
         self.entries_for(scenario, failure).any(|(_, entry)| entry.ends_run)

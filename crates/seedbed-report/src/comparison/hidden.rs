@@ -108,7 +108,7 @@ impl Tried {
                 Trial::Alike(other) => tried.untried.push(format!("it may be the same bug as {other}")),
                 Trial::OutOfTime => tried.untried.push("the time was up".into()),
                 Trial::Passes | Trial::RuledOut(_) => tried.missed.push(file),
-                Trial::Fails => {}
+                Trial::Fails | Trial::FailsWith(_) => {}
             }
         }
         tried

@@ -10,7 +10,8 @@ const FEW_STEPS: usize = 12;
 /// Why the shrunk schedule may hold more than the failure needs, or tell of something else than a bug.
 pub(crate) fn shrinking_caveat(artifact: &Artifact) -> Option<String> {
     let of_follower = "It was not shrunk free of the failures before it, so it may be only their damage.";
-    let of_undecided = "It is undecided which kind of fault it needs, so its group's id alone does not excuse it.";
+    let of_undecided =
+        "It is undecided which kind of fault it needs, so its group's id alone does not excuse it.";
     let of_budget = || match &artifact.unfinished_attempt {
         Some(why) => format!(
             "Shrinking stopped early, so the failure may need less than this.\nOne of its attempts could not finish: {}",
@@ -22,7 +23,7 @@ pub(crate) fn shrinking_caveat(artifact: &Artifact) -> Option<String> {
         artifact.is_out_of_budget && !artifact.is_follower && artifact.crowd.is_none();
     let lines = (artifact.is_follower.then(|| of_follower.into()).into_iter())
         .chain(is_plainly_out_of_budget.then(of_budget))
-        .chain(artifact.possible_needs.as_ref().filter(|it| it.is_undecided).map(|_| of_undecided.into()))
+        .chain(artifact.is_undecided().then(|| of_undecided.into()))
         .chain(artifact.crowd.map(|crowd| of_crowd(crowd, artifact.shrunk.log.nodes)))
         .chain(advice(artifact).map(String::from));
     lines.reduce(|text, line| text + "\n" + &line)

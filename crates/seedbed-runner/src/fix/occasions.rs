@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use seedbed_format::log::{Entry, Filter, What};
-use seedbed_format::{Attempt, Ending, Rate};
+use seedbed_format::schedule::{Action, Decision, Impairment, Step};
+use seedbed_format::{Attempt, Coverage, Ending, FaultPoint, Rate};
 
 use super::wanted::Wanted;
 use crate::error::Error;
@@ -22,7 +23,40 @@ pub(super) fn judged_in(ending: &Ending) -> impl Iterator<Item = String> {
     checks.chain(ending.coverage.sometimes.iter().filter(|it| *it.1).map(|it| it.0)).cloned()
 }
 
-/// In how many more fresh runs each check, rule and `sometimes` must be judged.
+/// How a fault point's name begins, among those of checks.
+const POINT: &str = "fault_point! ";
+
+/// The fault points that the stored schedule switches on, each with its name.
+fn points(wanted: &Wanted<'_>) -> impl Iterator<Item = (FaultPoint, String)> {
+    wanted.schedule.decisions.stream().filter_map(|decision| match decision {
+        Decision::Step(Step {
+            id,
+            action: Action::Impair { impairment: Impairment::FaultPoint(it), .. },
+            ..
+        }) if !wanted.stored.spare_steps.contains(&id) => Some((it, format!("{POINT}{it}"))),
+        _ => None,
+    })
+}
+
+/// The names of those that a node has passed while they were on. A step switches one on even if the code has lost it.
+pub(super) fn points_passed(wanted: &Wanted<'_>, ending: &Ending) -> impl Iterator<Item = String> {
+    let passed = ending.coverage.reached.iter().filter(|it| *it.1 > 0);
+    let passed = passed.filter_map(|it| it.0.strip_prefix(Coverage::FAULT_POINT_ON));
+    let passed = BTreeSet::from_iter(passed.map(FaultPoint::named));
+    points(wanted).filter(move |(point, _)| passed.contains(point)).map(|(_, name)| name)
+}
+
+/// What it means that fresh runs still [owe](Owed) this, as a clause.
+pub(super) fn why_unjudged(name: &str) -> String {
+    match name.strip_prefix(POINT) {
+        Some(point) => {
+            format!("it needs the fault point `{point}`, which no run passes any more while it is on")
+        }
+        None => format!("`{name}` had occasion to judge in every failing run, and now seldom or never has"),
+    }
+}
+
+/// In how many more fresh runs each check, rule and `sometimes` must be judged, and each fault point be passed.
 #[derive(Default)]
 pub(super) struct Owed(BTreeMap<String, u64>);
 
@@ -30,7 +64,11 @@ impl Owed {
     /// A run shows nothing of a check that it does not judge. So the failed one and its rules need the margin over the old
     /// build that the runs do, and the rest need one run.
     pub fn of(wanted: &Wanted<'_>) -> Self {
-        let Some(old) = &wanted.artifact.rate else { return Self::default() };
+        // A schedule that has not had every pass may name a point that its failure does not need. The rate then says which.
+        let is_least = !wanted.artifact.is_rough && !wanted.artifact.is_out_of_budget;
+        let points = points(wanted).filter(|(_, name)| is_least && !wanted.waives(name));
+        let points = points.map(|(_, name)| (name, 1));
+        let Some(old) = &wanted.artifact.rate else { return Self(points.collect()) };
         let due = u64::from(old.runs_due().unwrap_or_default());
         let owed = old.judged.iter().filter(|it| !wanted.waives(it.0)).map(|(name, &runs)| {
             let rest = name.strip_prefix(&wanted.stored.failure.check);
@@ -38,7 +76,7 @@ impl Owed {
             let share = (u64::from(runs) * due).div_ceil(old.runs.max(1).into());
             (name.clone(), if is_own { share.max(1) } else { 1 })
         });
-        Self(owed.collect())
+        Self(points.chain(owed).collect())
     }
 
     pub fn take_run(&mut self, judged: &BTreeSet<String>) {

@@ -3,6 +3,7 @@
 //! A fresh run has another seed, takes nothing from the stored schedule, and goes on to its end. So it is as likely to
 //! find a race wherever an edit has moved it. A rate that was measured near the schedule would not carry over. Where the
 //! scenario's checks hold among any nodes, most fresh runs have only those of the shrunk schedule, which is cheaper.
+//! If the failure's run drew parameters from ranges, up to half of them draw again, since a fix may hold only for some values.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +17,7 @@ use seedbed_format::{
 
 use super::Staleness;
 use super::nearby::{cost, wording_in};
-use super::occasions::{HARMLESS_RUNS, Owed, judged_in};
+use super::occasions::{HARMLESS_RUNS, Owed, judged_in, points_passed, why_unjudged};
 use super::ruled_out::RuledOut;
 use super::searched::Sought;
 use super::siblings::Siblings;
@@ -110,10 +111,10 @@ impl Runner {
             self.restore(trace, Which::Shrunk)?;
         }
         self.adopt_limits(trace);
-        let run = self.run_of(trace);
+        let (run, ranges) = (self.run_of(trace), trace.ranges.clone());
         let artifact = trace.artifact_mut().expect("it is a failure");
         let mut wanted = Wanted::new(&run, artifact);
-        (wanted.is_unedited, wanted.has_same_sites) = (is_unedited, is_unedited);
+        (wanted.is_unedited, wanted.has_same_sites, wanted.ranges) = (is_unedited, is_unedited, ranges);
         let (tracker, ending) = self.track(&wanted, wanted.itself())?;
         if wanted.failure_in(&ending).is_none() {
             return Ok(());
@@ -172,6 +173,7 @@ impl Runner {
     pub(super) fn rediscover(&mut self, wanted: &Wanted<'_>) -> Result<Finding, Error> {
         let old = wanted.artifact.rate.as_ref();
         let (due, acceptance) = (old.and_then(Rate::runs_due), wanted.artifact.acceptance.as_ref());
+        let least = due.unwrap_or_default().max(wanted.runs_for_ranges());
         let mut ruled_out = RuledOut { old: old.cloned(), ..RuledOut::default() };
         let (mut hiders, mut reworded, mut events) = (BTreeMap::<_, u32>::new(), BTreeSet::new(), 0);
         let (mut owed, mut siblings) = (Owed::of(wanted), Siblings::new(wanted, &self.known.ids()));
@@ -179,7 +181,7 @@ impl Runner {
         let excuses = siblings.excuses();
         let ended = self.execute_each(
             0..,
-            due.unwrap_or_default() as usize,
+            least as usize,
             |runner, number| runner.fresh(wanted, number, &excuses),
             |fresh| {
                 ruled_out.runs += 1;
@@ -201,9 +203,9 @@ impl Runner {
                 events += fresh.events;
                 let due = due.unwrap_or_default();
                 activity
-                    .set(format!("looking: not found again in {} of at least {due} runs", ruled_out.runs));
+                    .set(format!("looking: not found again in {} of at least {least} runs", ruled_out.runs));
                 let is_enough =
-                    ruled_out.runs >= due && events >= EXTRA_EVENTS[usize::from(ruled_out.runs / 3 < due)];
+                    ruled_out.runs >= least && events >= EXTRA_EVENTS[usize::from(ruled_out.runs / 3 < due)];
                 let may_end = owed.is_empty() || ruled_out.runs / PATIENCE >= due;
                 if is_enough && may_end { ControlFlow::Break(None) } else { ControlFlow::Continue(()) }
             },
@@ -220,9 +222,7 @@ impl Runner {
         ruled_out.lacking = &unjudged | &lost;
         let own = unjudged.get(&wanted.stored.failure.check);
         let silence = (own.or(unjudged.first()))
-            .map(|it| {
-                format!("`{it}` had occasion to judge in every failing run, and now seldom or never has")
-            })
+            .map(|it| why_unjudged(it))
             .or(lost
                 .first()
                 .map(|it| format!("no run has {it} any more, so the check may have nothing to judge")))
@@ -253,7 +253,7 @@ impl Runner {
         let mut judge = |runner: &mut Self, attempt: &Attempt, ending: &Ending| {
             fresh.events += cost(ending);
             fresh.time += ATTEMPT_TIME;
-            fresh.judged.extend(judged_in(ending));
+            fresh.judged.extend(judged_in(ending).chain(points_passed(wanted, ending)));
             let failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
             fresh.fails_check |= failures.clone().any(|it| it.check == wanted.stored.failure.check);
             for akin in failures.clone().filter(|it| wanted.is_akin(it)) {
@@ -275,9 +275,8 @@ impl Runner {
             }
             let found = runner.same_group(wanted, attempt, ending.clone(), &mut fresh.events)?;
             fresh.has_other_failure |= found.is_none();
-            // Other messages tell of the run, and so change with shrinking.
-            let is_users = wanted.stored.failure.is_of_own_check() && !wanted.stored.failure.is_overdue();
-            fresh.has_other_words = is_users && wording_in(wanted, ending) != Some(wanted.stored.wording());
+            fresh.has_other_words = wanted.stored.failure.has_users_words()
+                && wording_in(wanted, ending) != Some(wanted.stored.wording());
             Ok(found)
         };
         let sought = match attempt.run.strategy {
@@ -303,6 +302,11 @@ impl Runner {
                 fresh.unfinished = in_run(&why);
                 // An attempt that is stuck uses no processor time, and must not be repeated without end.
                 fresh.time += self.limits(&attempt).stuck / 4;
+            }
+            Err(Error::Input(why)) if attempt.run.parameters != wanted.run.parameters => {
+                fresh.unfinished =
+                    in_run(&format!("the scenario refused a value of the failure's ranges: {why}"));
+                fresh.time += ATTEMPT_TIME;
             }
             Err(error) => return Err(error),
         }

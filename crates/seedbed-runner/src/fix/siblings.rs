@@ -121,7 +121,9 @@ impl Runner {
         let shrunk = (self.try_near(&replay))
             .and_then(|it| self.confirm(&replay, &it, Some(&mut Separation::default())));
         Ok(match unless_hopeless(shrunk)? {
-            Some(Confirmed::Failure(artifact)) => FailureSummary::from(&*artifact).covering_groups(),
+            Some(Confirmed::Failure(it)) if !it.is_undecided() => {
+                FailureSummary::from(&*it).covering_groups()
+            }
             _ => Vec::new(),
         })
     }

@@ -6,7 +6,7 @@ use seedbed_format::{Attempt, Failure, Run, Trace, Until};
 
 use super::ruled_out::RuledOut;
 use super::stale::Staleness;
-use super::wanted::Wanted;
+use super::wanted::{Wanted, ranges_for};
 use crate::error::Error;
 use crate::replay::only_failures;
 use crate::runner::Runner;
@@ -145,7 +145,7 @@ impl Runner {
         }
     }
 
-    /// The run of a failure with other parameters. The runner gets that run's limits.
+    /// The run of a failure with other parameters. The runner gets that run's limits and ranges.
     pub(super) fn changed_run(
         &mut self,
         trace: &Trace,
@@ -157,6 +157,7 @@ impl Runner {
         let mut run = self.run_of(trace);
         run.parameters.extend(changes.clone());
         self.check_names(&run.scenario, run.parameters.keys())?;
+        self.set_ranges(ranges_for(&run, trace));
         Ok(run)
     }
 }

@@ -7,8 +7,8 @@ use fastrand::Rng;
 use seedbed_format::log::{Entry, What};
 use seedbed_format::schedule::{Action, Decision, Step, Trigger};
 use seedbed_format::{
-    Artifact, Attempt, Choices, Ending, Failure, GroupId, Reproduction, Run, Schedule, Sending, Signature,
-    Sketch, Strategy, Trace, Until, VirtualTime,
+    Artifact, Attempt, Choices, Ending, Failure, GroupId, Ranges, Reproduction, Run, Schedule, Sending,
+    Signature, Sketch, Strategy, Trace, Until, VirtualTime,
 };
 
 use crate::build::Build;
@@ -21,6 +21,9 @@ const EXTRA_TIME: Duration = Duration::from_secs(6);
 /// A deadline may have been raised, so an attempt that looks for a missed one may fail this many times later.
 const DEADLINE_FACTOR: u32 = 10;
 
+/// A fix passes at least this many fresh runs that draw from the failure's ranges, however few runs its rate demands.
+const REDRAWS_MIN: u32 = 10;
+
 pub(super) struct Wanted<'a> {
     pub run: &'a Run,
     pub artifact: &'a Artifact,
@@ -29,6 +32,8 @@ pub(super) struct Wanted<'a> {
     pub schedule: Schedule,
     /// The datagrams that were sent under the schedule, as far as the artifact has them.
     sends: Vec<Sending>,
+    /// The ranges from which fresh runs draw again.
+    pub ranges: Ranges,
     /// Whether it is sought on its own build with its own parameters.
     pub is_unedited: bool,
     /// Whether it is sought on its own build, where no edit can have renamed its site.
@@ -53,6 +58,7 @@ impl<'a> Wanted<'a> {
             stored,
             schedule,
             sends,
+            ranges: Ranges::new(),
             is_unedited: false,
             has_same_sites: false,
             listed: BTreeSet::new(),
@@ -68,7 +74,8 @@ impl<'a> Wanted<'a> {
         let mut known = trace.known.ids();
         known.retain(|&id| Some(id) != artifact.shrunk.failure.signature().site_group());
         let listed = known.iter().chain(seen).copied().collect();
-        Ok(Self { listed, known, has_same_sites: trace.build == build.digest(), ..Self::new(run, artifact) })
+        let (ranges, has_same_sites) = (ranges_for(run, trace), trace.build == build.digest());
+        Ok(Self { listed, known, ranges, has_same_sites, ..Self::new(run, artifact) })
     }
 
     /// How late an attempt may fail, unless the failure is a missed deadline.
@@ -125,12 +132,11 @@ impl<'a> Wanted<'a> {
 
     /// The [needs](Decision::need) of the schedule without its spare steps, if those decide the failure's group.
     pub fn needs(&self) -> Option<BTreeSet<&'static str>> {
-        let is_known = !self.artifact.is_follower && self.stored.schedule.whole().is_some();
-        let is_spare =
-            |it: &Decision| matches!(it, Decision::Step(step) if self.stored.spare_steps.contains(&step.id));
-        (is_known && self.stored.is_grouped_by_need()).then(|| {
-            self.schedule.decisions.iter().filter(|it| !is_spare(it)).filter_map(Decision::need).collect()
-        })
+        let is_known = !self.artifact.is_follower
+            && !self.artifact.is_undecided()
+            && self.stored.schedule.whole().is_some();
+        (is_known && self.stored.is_grouped_by_need())
+            .then(|| self.schedule.needs(&self.stored.spare_steps).collect())
     }
 
     /// An attempt that goes on past other failures.
@@ -220,19 +226,43 @@ impl<'a> Wanted<'a> {
             && self.run.strategy != Strategy::Exhaustive
     }
 
-    /// The run's own strategy, under the seed that is this much higher. If nodes can be left out, so few runs have them
-    /// all that those take about half of the time.
+    /// One fresh run in so many has every node. If nodes can be left out, those take about half of the time.
+    fn period(&self) -> u32 {
+        let smaller = self.schedule.absent.len().div_ceil(self.stored.participants.len().max(1));
+        if self.leaves_nodes_out() { 1 + smaller as u32 } else { 1 }
+    }
+
+    /// Whether the fresh run with this number draws its parameters again. At least every other one keeps the failure's own.
+    fn redraws(&self, number: u32) -> bool {
+        !self.ranges.is_empty() && number > 0 && number.is_multiple_of(self.period().max(2))
+    }
+
+    /// How many fresh runs it takes to try the ranges.
+    pub fn runs_for_ranges(&self) -> u32 {
+        if self.ranges.is_empty() { 0 } else { 1 + REDRAWS_MIN * self.period().max(2) }
+    }
+
+    /// The run's own strategy, under the seed that is this much higher.
     pub fn fresh(&self, number: u32) -> Attempt {
-        let period = 1 + self.schedule.absent.len().div_ceil(self.stored.participants.len().max(1));
-        let choices = if self.leaves_nodes_out() && !(number as usize).is_multiple_of(period) {
+        let choices = if number.is_multiple_of(self.period()) {
+            Choices::Strategy
+        } else {
             let network = Schedule { absent: self.schedule.absent.clone(), ..Schedule::default() };
             Choices::Search { network, salt: 0 }
-        } else {
-            Choices::Strategy
         };
-        let run = Run { seed: self.run.seed.wrapping_add(number.into()), ..self.run.clone() };
+        let mut run = Run { seed: self.run.seed.wrapping_add(number.into()), ..self.run.clone() };
+        for (name, range) in self.ranges.iter().filter(|_| self.redraws(number)) {
+            run.parameters.insert(name.clone(), range.value(name, run.seed));
+        }
         Attempt { run, horizon: None, give_up_at: VirtualTime::NEVER, ..self.attempt(choices) }
     }
+}
+
+/// The ranges of `trace`, apart from those of the parameters that `run` sets otherwise.
+pub(super) fn ranges_for(run: &Run, trace: &Trace) -> Ranges {
+    let mut ranges = trace.ranges.clone();
+    ranges.retain(|name, _| run.parameters.get(name) == trace.run.parameters.get(name));
+    ranges
 }
 
 /// From an eighth of a millisecond to a second, with each doubling as likely as any other.

@@ -62,7 +62,11 @@ fn shed<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
 
 /// The case without one kind of fault. The others may have waited for events that then no longer happen, so they get
 /// plain times, unless the run is too long to survey.
-pub(super) fn without_need<E>(trials: &mut Trials<'_, E>, case: &Case, need: &str) -> Result<Option<Case>, E> {
+pub(super) fn without_need<E>(
+    trials: &mut Trials<'_, E>,
+    case: &Case,
+    need: &str,
+) -> Result<Option<Case>, E> {
     if case.is_long() {
         return replay_without(trials, case, need);
     }

@@ -12,7 +12,7 @@ const FAULTS: [&str; 3] = ["loss", "duplicate", "restart"];
 
 /// It shows at this `fault`, once the server has heard from a `crowd` and has missed this many beats.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Bug {
+pub struct Bug {
     words: String,
     fault: String,
     crowd: usize,
@@ -22,12 +22,17 @@ struct Bug {
 impl Bug {
     fn parse(text: &str) -> Self {
         let [words, fault, crowd, missed] = Vec::from_iter(text.split(':'))[..] else { panic!("{text}") };
-        Self { words: words.into(), fault: fault.into(), crowd: crowd.parse().unwrap(), missed: missed.parse().unwrap() }
+        Self {
+            words: words.into(),
+            fault: fault.into(),
+            crowd: crowd.parse().unwrap(),
+            missed: missed.parse().unwrap(),
+        }
     }
 }
 
 /// Clients send numbered beats to a server, which has the bugs.
-struct Peer {
+pub struct Peer {
     server: Option<SocketAddr>,
     bugs: Vec<Bug>,
     /// When it booted, in milliseconds, and its latest beat.
@@ -65,15 +70,22 @@ impl Node for Peer {
         };
         heard.insert([boot, beat]);
         self.missed += usize::from(fault == "loss");
-        let is_met = |bug: &&Bug| bug.fault == fault && self.heard.len() >= bug.crowd && self.missed >= bug.missed;
+        let is_met =
+            |bug: &&Bug| bug.fault == fault && self.heard.len() >= bug.crowd && self.missed >= bug.missed;
         self.bugs.iter().filter(is_met).for_each(|bug| cx.emit(&bug.words));
     }
 }
 
 #[seedbed::scenario(faults = [drop, duplicate, restart], params(bugs = "", clients = 2, seconds = 4))]
 fn beats(sim: &mut Sim<Peer>) -> Outcome {
-    let bugs = Vec::from_iter(sim.param::<String>("bugs")?.split(' ').map(Bug::parse));
-    let (clients, seconds) = (sim.param("clients")?, sim.param("seconds")?);
+    let (bugs, clients, seconds) =
+        (sim.param::<String>("bugs")?, sim.param("clients")?, sim.param("seconds")?);
+    beat(sim, &bugs, clients, seconds)
+}
+
+/// Each of the `bugs` is written `words:fault:crowd:missed`.
+pub fn beat(sim: &mut Sim<Peer>, bugs: &str, clients: usize, seconds: u64) -> Outcome {
+    let bugs = Vec::from_iter(bugs.split(' ').map(Bug::parse));
     sim.allow_any_workload();
     let server = sim.start("server", (None, bugs));
     sim.start_many(clients, (Some(sim.view().address(server)), Vec::new()));
@@ -81,12 +93,19 @@ fn beats(sim: &mut Sim<Peer>) -> Outcome {
 }
 
 /// The runs that fail, as they are asked for.
-fn failures(budget: u64, bugs: &str, clients: usize, seconds: u64) -> impl Iterator<Item = JudgedRun> + use<> {
+fn failures(
+    budget: u64,
+    bugs: &str,
+    clients: usize,
+    seconds: u64,
+) -> impl Iterator<Item = JudgedRun> + use<> {
     let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
     let mut runner = Runner::start(&build, Options { shrink_budget: budget, ..Options::default() }).unwrap();
-    let settings = [("bugs", bugs.into()), ("clients", clients.to_string()), ("seconds", seconds.to_string())];
+    let settings =
+        [("bugs", bugs.into()), ("clients", clients.to_string()), ("seconds", seconds.to_string())];
     let judge = move |seed| {
-        let mut run = Series { strategy: Strategy::Dense, ..Series::new("beats", Seeds::only(seed)) }.run(seed);
+        let mut run =
+            Series { strategy: Strategy::Dense, ..Series::new("beats", Seeds::only(seed)) }.run(seed);
         run.parameters.extend(settings.clone().map(|(name, value)| (name.into(), value)));
         runner.run(&run).unwrap()
     };
@@ -120,7 +139,8 @@ fn a_second_bug_is_excused_only_if_it_needs_what_the_listed_one_does() {
         for judged in failures(budget, &bugs, clients, rng.u64(2..6)).take(4) {
             let is_new = artifact(&judged).original.failure.message.contains("overflow");
             let has_symptom = !is_new || new == old;
-            let context = format!("{bugs}, budget {budget}, {:?}: {:?}", judged.trace.run, judged.verdict.failures);
+            let context =
+                format!("{bugs}, budget {budget}, {:?}: {:?}", judged.trace.run, judged.verdict.failures);
             assert_eq!(list.accepts("beats", &judged.verdict), has_symptom, "{context}");
             assert!(list_of(&[&judged]).accepts("beats", &judged.verdict), "{context}");
             spent += usize::from(artifact(&judged).is_out_of_budget);

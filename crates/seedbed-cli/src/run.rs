@@ -19,6 +19,7 @@ use seedbed_runner::{Build, Jobs, Options, SuiteTerms};
 use crate::args::{BuildArgs, CoresArg, LimitArgs, OffsetArgs, SetArgs, positive_duration};
 use crate::compare::subject;
 use crate::exit::BadInput;
+use crate::kept::beside_runs;
 use crate::out::OutFolder;
 use crate::suite::{AUDIT_DEFAULT, BuiltSuite, per_thousand, spec_of, start_report};
 use crate::twin::{AgainstArgs, check_apart};
@@ -132,7 +133,8 @@ impl Args {
         drop(runner);
         self.make_room(folder, &build, against.as_ref())?;
 
-        let tally = if self.time_limit.is_some() { Tally::open_ended() } else { Tally::new(plan.len()) };
+        let is_bounded = self.time_limit.is_none() || self.seeds.is_some() || self.seed.is_some();
+        let tally = if is_bounded { Tally::new(plan.len()) } else { Tally::open_ended() };
         let tally = tally.with_known(known.clone());
         let tally = tally.against(against.as_ref().map(|old| Against { build: old.digest(), accepted }));
         // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
@@ -143,7 +145,8 @@ impl Args {
             Subject { limits, ..subject(SystemTime::now(), build.digest(), build.provenance(), &plan) };
         let (json, traces, build) = (output.json, self.traces, &build);
         let reporter = Reporter::start(tally, output).about(subject);
-        Execution { jobs, options, plan, build, folder, kept: None, json, traces }.report(reporter)
+        Execution { jobs, options, plan, build, folder, kept: None, is_bounded, json, traces }
+            .report(reporter)
     }
 
     fn run_suite(&self, file: &Path, folder: &OutFolder, output: Output) -> anyhow::Result<ExitCode> {
@@ -155,7 +158,11 @@ impl Args {
         let (spec, plan) = (spec_of(&suite, build, &self.limits, self.time_limit), suite.plan().clone());
         let memory = Capacity::of_this_machine()?.memory;
         TooLittleMemory::check(&spec, Some(memory)).map_err(|why| BadInput(why.to_string()))?;
-        let kept = Some(BuiltSuite { file, suite: &suite, build }.begin(&self.limits, jobs.count, folder)?);
+        let kept = Some(BuiltSuite { file, suite: &suite, build }.begin(
+            &self.limits,
+            beside_runs(jobs.count),
+            folder,
+        )?);
         self.make_room(folder, build, against.as_ref())?;
 
         let (json, traces) = (output.json, self.traces);
@@ -169,7 +176,8 @@ impl Args {
             memory,
         };
         let jobs = Jobs { known: suite.known.clone(), against, suite: Some(terms), ..jobs };
-        Execution { jobs, options: self.options(), plan, build, folder, kept, json, traces }.report(reporter)
+        Execution { jobs, options: self.options(), plan, build, folder, kept, is_bounded: true, json, traces }
+            .report(reporter)
     }
 
     fn make_room(&self, folder: &OutFolder, build: &Build, against: Option<&Build>) -> anyhow::Result<()> {

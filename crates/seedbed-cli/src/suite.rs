@@ -41,7 +41,7 @@ pub struct BuiltSuite<'a> {
 }
 
 impl<'a> BuiltSuite<'a> {
-    /// Checks its names and values against the build, and starts to try its kept regressions on a part of the `cores`.
+    /// Checks its names and values against the build, and starts to try its kept regressions on these `cores`.
     pub fn begin(
         self,
         limits: &LimitArgs,
@@ -109,7 +109,9 @@ pub fn start_report(spec: &SweepSpec, plan: &Plan, against: Option<Against>, out
     let tally = Tally::new(plan.len()).with_known(*spec.known.clone()).expecting(spec.tables.clone());
     let tally = tally.tolerating(plan, &spec.tables).against(against);
     let tally = if spec.time_limit.is_some() { tally.with_tables(spec.tables.clone()) } else { tally };
-    Reporter::start(tally, output).about(subject)
+    let mut reporter = Reporter::start(tally, output).about(subject);
+    spec.regressions.iter().for_each(|it| reporter.add_regression(it.clone()));
+    reporter
 }
 
 /// Limits within which any of the sweep's runs had to stay.

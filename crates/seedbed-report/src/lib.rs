@@ -69,8 +69,7 @@ pub use story::{difference, explanation, parting, story};
 #[cfg(feature = "cli")]
 pub use streams::{lend_room_to_output, stop_waiting_for_readers};
 pub use tally::{
-    Audits, FailingRun, FaultyRegression, GroupExample, Objection, ObjectionKind, Saved, Tally, Totals,
-    UnreachedEnd,
+    Audits, FailingRun, GroupExample, Objection, ObjectionKind, Saved, Tally, Totals, UnreachedEnd,
 };
 pub use text::{printable, shell_word};
 pub use tolerance::JudgedTolerance;

@@ -16,8 +16,8 @@ use seedbed_fleet::local::{ClusterSize, LocalCluster};
 use seedbed_fleet::protocol::sweeps::{Rejection, TooLittleMemory};
 use seedbed_fleet::wire::Endpoint;
 use seedbed_fleet::worker::Capacity;
-use seedbed_format::{Digest, Suite};
-use seedbed_report::{Status, json, say, shell_word};
+use seedbed_format::{Digest, FaultyRegression, Suite};
+use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error};
 
 use super::files::Files;
@@ -26,6 +26,7 @@ use super::process::stop_signal;
 use super::selection::Selection;
 use crate::args::{BuildArgs, LimitArgs, OffsetArgs, positive_duration};
 use crate::exit::{BadInput, Interrupted};
+use crate::kept::beside_runs;
 use crate::out::OutFolder;
 use crate::suite::{AUDIT_DEFAULT, BuiltSuite, per_thousand, spec_of};
 use crate::twin::{AgainstArgs, check_apart};
@@ -116,12 +117,11 @@ impl Args {
         if !self.detach {
             folder.check_room_for_reports()?;
         }
-        let cores = std::thread::available_parallelism()?;
-        let mut kept = BuiltSuite { file: &self.suite, suite: &suite, build: &build }.begin(
-            &self.limits,
-            cores,
-            &folder,
-        )?;
+        // A cluster has no package. So its sweep stores what came of the kept regressions, for whoever follows it later.
+        let (cores, comes_first) = (std::thread::available_parallelism()?, endpoint.is_some());
+        let built = BuiltSuite { file: &self.suite, suite: &suite, build: &build };
+        let mut kept =
+            built.begin(&self.limits, if comes_first { cores } else { beside_runs(cores) }, &folder)?;
 
         let (id, plan) =
             (self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key), suite.plan());
@@ -129,17 +129,19 @@ impl Args {
         let mut following = Following::new(id, Some(files), json);
         let stop = following.finishing_files(stop_signal()?);
         let sweep = async {
-            match endpoint {
-                Some(endpoint) => self.sweep_on(&endpoint, id, &suite, &build, &mut following).await,
-                None => self.sweep_locally(&folder, id, &suite, &build, &mut following).await,
-            }
+            let Some(endpoint) = endpoint else {
+                let sweep = self.sweep_locally(&folder, id, &suite, &build, &mut following);
+                return tokio::try_join!(sweep, kept.follow(json)).map(drop);
+            };
+            kept.follow(json).await?;
+            self.sweep_on(&endpoint, id, (&suite, &kept.faults()), &build, &mut following).await
         };
         let ended = tokio::select! {
             biased;
             () = stop => None,
-            ended = async { tokio::try_join!(sweep, kept.follow(json)).map(drop) } => Some(ended),
+            ended = sweep => Some(ended),
         };
-        if kept.status() != Status::Passed && !self.detach {
+        if kept.has_faults() && !self.detach {
             following.start_report(&self.spec(&suite, &build), plan);
         }
         following.reporter().into_iter().for_each(|reporter| kept.add_to(reporter));
@@ -196,7 +198,7 @@ impl Args {
         let mut cluster = LocalCluster::start_temporary(&seedbed, folder.path(), &size).await?;
         let endpoint = cluster.endpoint().clone();
         tokio::select! {
-            ended = self.sweep_on(&endpoint, id, suite, build, following) => ended,
+            ended = self.sweep_on(&endpoint, id, (suite, &[]), build, following) => ended,
             error = cluster.stalled() => Err(error),
             Err(error) = watch_over(&mut cluster) => Err(error),
         }
@@ -206,7 +208,7 @@ impl Args {
         &self,
         endpoint: &Endpoint,
         id: SweepId,
-        suite: &Suite,
+        (suite, regressions): (&Suite, &[FaultyRegression]),
         build: &Build,
         following: &mut Following<'_>,
     ) -> anyhow::Result<()> {
@@ -216,7 +218,9 @@ impl Args {
         if self.detach {
             client.never_give_up(|delay| say(&delay));
         }
-        let (spec, mut lowered) = (self.spec(suite, build), None);
+        let spec =
+            SweepSpec { regressions: FaultyRegression::stored(regressions), ..self.spec(suite, build) };
+        let mut lowered = None;
         // The build's upload takes room too, so the limit may have to be lowered again. It falls by a tenth at least.
         loop {
             let spec = SweepSpec { storage_limit: lowered.or(spec.storage_limit), ..spec.clone() };

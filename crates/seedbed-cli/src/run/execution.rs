@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{FusedFuture, OptionFuture};
 use seedbed_format::{Plan, RunOutcome, Trace};
-use seedbed_report::{Audits, Reporter, Saved, Status, difference};
+use seedbed_report::{Audits, Reporter, Saved, difference};
 use seedbed_runner::{Audit, Build, Error, Failing, Finding, Jobs, JudgedRun, Options, RunNews};
 use tokio::sync::mpsc;
 
@@ -36,6 +36,8 @@ pub struct Execution<'a> {
     pub folder: &'a OutFolder,
     /// The regressions of a suite.
     pub kept: Option<KeptTrials<'a>>,
+    /// Whether the user asked for each run of the plan. With `--for` alone, it has as many seeds as there may be time for.
+    pub is_bounded: bool,
     pub json: bool,
     /// Whether passes get files too.
     pub traces: bool,
@@ -65,7 +67,7 @@ impl Execution<'_> {
         });
         self.kept.iter().for_each(|kept| kept.add_to(&mut reporter));
         let is_blank = reporter.tally().totals().done() == 0 && reporter.tally().failing().is_empty();
-        let is_blank = is_blank && self.kept.as_ref().is_none_or(|kept| kept.status() == Status::Passed);
+        let is_blank = is_blank && self.kept.as_ref().is_none_or(|kept| !kept.has_faults());
         let ended = if is_blank { Ok(ended?) } else { ended };
         match &ended {
             Err(error) => reporter.fail(error),
@@ -87,7 +89,7 @@ impl Execution<'_> {
                 Err(_) => "the command ended with an error",
             });
         }
-        if self.jobs.suite.is_some() && matches!(ended, Ok(Ended::Finished)) && !has_failed_fast {
+        if self.is_bounded && matches!(ended, Ok(Ended::Finished)) && !has_failed_fast {
             reporter.not_started(planned - reporter.tally().totals().done());
         }
         uncalled.warnings().iter().for_each(|warning| reporter.say(warning));

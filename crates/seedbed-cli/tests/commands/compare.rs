@@ -148,6 +148,21 @@ fn a_timed_run_that_fails_fast_calls_no_sometimes_unmet() {
     assert_eq!(said.last("summary")["unmet"], serde_json::json!([]));
 }
 
+#[seedbed::scenario]
+fn never_taken(sim: &mut seedbed::Sim<crate::planted::Asker>) -> seedbed::Outcome {
+    sim.sometimes("the branch is taken", false);
+    Ok(())
+}
+
+#[test]
+fn a_sometimes_is_unmet_only_if_every_seed_had_time_to_start() {
+    let project = Project::new();
+    project.run("never_taken --seeds 0..3 --for 1h").exits(100);
+    for seeds in ["--seeds 0..1000000", ""] {
+        project.run(&format!("never_taken {seeds} --for 1ms")).exits(106).says("the time was up before");
+    }
+}
+
 #[test]
 fn the_examples_of_a_group_are_a_sample_of_all_its_runs() {
     let project = Project::new();

@@ -3,7 +3,8 @@
 use seedbed_format::Trace;
 use seedbed_runner::Regressions;
 
-use crate::fixture::Project;
+use crate::fixture::{Project, Said};
+use crate::trials::{failure, keep, set_in};
 
 /// libtest's status when a test fails.
 const RED: i32 = 101;
@@ -94,4 +95,46 @@ fn the_file_of_attributes_that_macos_puts_beside_a_regression_is_none() {
     test().exits(RED).says("is back");
     project.sh("cd seedbed-regressions/commands && mv ._x.seedbed x.seedbed && rm ._red*").exits(0);
     test().exits(RED).says("x.seedbed");
+}
+
+/// `run --suite` on a suite that passes.
+fn suite(project: &Project) -> Said {
+    std::fs::write(project.path("suite.toml"), "[[runs]]\nscenario = 'latecomers'\nseeds = 1").unwrap();
+    project.run("--suite suite.toml")
+}
+
+#[test]
+fn a_suite_is_not_green_with_a_regression_that_no_target_tries() {
+    let project = Project::new();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    let file = Regressions::of(&project.path(""), "former").keep(&trace).unwrap();
+    suite(&project).exits(106).says("there is no test target `former`");
+
+    // The target is there, but the scenario has moved out of it.
+    project.sh("mkdir tests && touch tests/former.rs").exits(0);
+    suite(&project).exits(106).says("the test target `former` has no scenario `duplicate`");
+
+    std::fs::rename(&file, project.path("seedbed-regressions/loose.seedbed")).unwrap();
+    suite(&project).exits(106).says("in no test target's directory");
+
+    project.sh("rm -r seedbed-regressions").exits(0);
+    trace.run.scenario = "its_own".into();
+    Regressions::of(&project.path(""), "former").keep(&trace).unwrap();
+    suite(&project).exits(0);
+}
+
+#[test]
+fn a_suite_is_not_green_with_a_regression_whose_own_kind_of_build_it_cannot_try() {
+    let project = Project::new();
+    let kept = keep(&project, &failure(&project, "counts --set bugs=copy"));
+    let mut trace = set_in(&kept, "bugs", "");
+    suite(&project).exits(0).says("PASS the kept regression");
+
+    trace.flags = ["cfg unusual".to_owned()].into_iter().collect();
+    trace.recipe.get_or_insert_default().profile = Some("test".into());
+    std::fs::write(&kept, trace.encode()).unwrap();
+    assert_eq!(
+        suite(&project).exits(106).says("cannot be compiled here").last("regression")["outcome"],
+        "stale"
+    );
 }

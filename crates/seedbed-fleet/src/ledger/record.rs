@@ -6,7 +6,9 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use seedbed_format::{Against, Digest, KnownFailures, Provenance, RunOutcome, Tables, Verdict};
+use seedbed_format::{
+    Against, Digest, FaultyRegression, KnownFailures, Provenance, RunOutcome, Tables, Verdict,
+};
 use seedbed_runner::{FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +77,9 @@ pub struct SweepSpec {
     /// The build on which each run has a twin.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub against: Option<Box<OldBuild>>,
+    /// The kept regressions that did not pass on its build, which its submitter tried first. They are for the reports too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub regressions: Vec<FaultyRegression>,
 }
 
 /// The last good build of a sweep with twin runs.

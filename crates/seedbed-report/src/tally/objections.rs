@@ -153,7 +153,7 @@ impl Tally {
             Objection::new(kind, format!("the table that must fail {checks}"), message).with(advice)
         });
         let regressions = self.regressions.iter().map(|it| {
-            let name = format!("the kept regression {}", it.file.file_name().unwrap_or_default().display());
+            let name = format!("the kept regression {}", it.name);
             let kind = if it.has_failed { FailedRegression } else { StaleRegression };
             Objection::new(kind, &name, format!("{name}{}", it.what)).with(&it.next_step)
         });

@@ -26,19 +26,6 @@ impl Saved<'_> {
     }
 }
 
-/// A kept regression that did not pass.
-#[derive(Clone, Debug)]
-pub struct FaultyRegression {
-    /// Where it is kept.
-    pub file: PathBuf,
-    /// Whether it failed. Otherwise it could not tell.
-    pub has_failed: bool,
-    /// The end of a sentence that begins with its name.
-    pub what: String,
-    /// A command or advice.
-    pub next_step: String,
-}
-
 /// A failure that is to be polished.
 #[derive(Clone, Debug)]
 pub struct GroupExample {

@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
-use seedbed_format::{Against, Extent, GroupId, Plan, Run, RunOutcome, Tables};
+use seedbed_format::{Against, Extent, FaultyRegression, GroupId, Plan, Run, RunOutcome, Tables};
 
 use super::coverage::Reached;
 use super::failing::FailingRun;
 use super::groups::{Example, FailureGroups, MESSAGE_MAX};
-use super::saved::{FaultyRegression, Saved};
+use super::saved::Saved;
 use super::{counted, coverage, ends, expected, known, left_out};
 use crate::text::clipped;
 use crate::tolerance::Tolerances;
@@ -357,9 +357,15 @@ impl Tally {
         self.expected.tables.of(number).is_some()
     }
 
-    /// Notes a kept regression that did not pass.
+    /// Notes a kept regression that did not pass, unless it has been noted so already.
     pub fn add_regression(&mut self, regression: FaultyRegression) {
-        self.regressions.push(regression);
+        if !self
+            .regressions
+            .iter()
+            .any(|it| (&it.name, it.has_failed) == (&regression.name, regression.has_failed))
+        {
+            self.regressions.push(regression);
+        }
     }
 
     /// Notes that the time was up before this many runs had started. They are not pending.
@@ -443,12 +449,17 @@ impl Tally {
     /// The scenario and name of each `sometimes` that held in none of that scenario's runs.
     /// It is empty while a run is pending, since that run may yet meet them, and leaves out those that are known.
     pub fn unmet(&self) -> Vec<(&str, &str)> {
-        if self.left_out.not_started == 0 { self.unmet_so_far() } else { Vec::new() }
+        if self.is_out_of_time() { Vec::new() } else { self.unmet_so_far() }
     }
 
     /// Those that would be [`unmet`](Self::unmet), but that the time was up before every run had started.
     pub(super) fn unmet_in_time(&self) -> Vec<(&str, &str)> {
-        if self.left_out.not_started > 0 { self.unmet_so_far() } else { Vec::new() }
+        if self.is_out_of_time() { self.unmet_so_far() } else { Vec::new() }
+    }
+
+    /// Whether a faster machine would have made more runs.
+    fn is_out_of_time(&self) -> bool {
+        self.left_out.not_started > 0 || self.is_open_ended
     }
 
     fn unmet_so_far(&self) -> Vec<(&str, &str)> {

@@ -78,7 +78,13 @@ fn a_sweep_tries_the_kept_regressions_of_its_build() {
     assert_eq!((&red.last("summary")["pass"], &red.last("regression")["file"]), (&60.into(), &kept));
     assert_reports_say(project, "is back");
     project.sh(&format!("seedbed replay {}", red.last("regression")["artifact"])).exits(100);
-    sweep(FIXED, "--detach").exits(100).last("submitted");
+    let id = &sweep(FIXED, "--detach").exits(100).last("submitted")["sweep"];
+    // The sweep has that result, so no package is needed.
+    project.sh("mv seedbed-regressions away").exits(0);
+    for command in ["wait", "verdicts"] {
+        fleet.seedbed(&format!("{command} {id}")).exits(100).says("is back");
+    }
+    project.sh("mv away seedbed-regressions").exits(0);
     let far = tempfile::tempdir().unwrap();
     let sweep_in = |folder: &str, suite: &str| {
         let build = "--build \"$here/build\" --out \"$here/out\" --json";
@@ -113,12 +119,12 @@ fn a_sweep_tries_the_kept_regressions_of_its_build() {
     let mut foreign = trace.clone();
     foreign.run.scenario = "of_another_build".into();
     let gone = Regressions::of(&project.path(""), "commands").keep(&foreign).unwrap();
-    sweep(FIXED, "").exits(106).says("this build has no scenario `of_another_build`");
+    sweep(FIXED, "").exits(106).says("there is no scenario `of_another_build`");
     fs::remove_file(gone).unwrap();
     foreign.recipe.get_or_insert_default().features = vec!["--all-features".into()];
-    Regressions::of(&project.path(""), "commands").keep(&foreign).unwrap();
-    let left = sweep(FIXED, "").exits(0).says("this build has no scenario `of_another_build`");
-    assert_eq!(left.last("regression")["outcome"], "other_build");
+    let gone = Regressions::of(&project.path(""), "commands").keep(&foreign).unwrap();
+    sweep(FIXED, "").exits(106).says("there is no scenario `of_another_build`");
+    fs::remove_file(gone).unwrap();
     trace.run.parameters.insert("gone".into(), "1".into());
     Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
     sweep(FIXED, "").exits(106).says("cannot show that its bug is gone");

@@ -59,7 +59,7 @@ frozen!(record::SweepSpec {
     wall_limit: Duration,
     memory_limit: u64,
     submitted_at: u64,
-} with always_audited, known, provenance, submitter, tables, time_limit, storage_limit, against);
+} with always_audited, known, provenance, submitter, tables, time_limit, storage_limit, against, regressions);
 frozen!(record::SweepTotals {
     planned: u64,
     pass: u64,

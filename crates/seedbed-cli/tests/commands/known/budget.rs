@@ -77,7 +77,7 @@ impl Node for Peer {
 }
 
 #[seedbed::scenario(faults = [drop, duplicate, restart], params(bugs = "", clients = 2, seconds = 4))]
-fn beats(sim: &mut Sim<Peer>) -> Outcome {
+fn misses_beats(sim: &mut Sim<Peer>) -> Outcome {
     let (bugs, clients, seconds) =
         (sim.param::<String>("bugs")?, sim.param("clients")?, sim.param("seconds")?);
     beat(sim, &bugs, clients, seconds)
@@ -105,7 +105,7 @@ fn failures(
         [("bugs", bugs.into()), ("clients", clients.to_string()), ("seconds", seconds.to_string())];
     let judge = move |seed| {
         let mut run =
-            Series { strategy: Strategy::Dense, ..Series::new("beats", Seeds::only(seed)) }.run(seed);
+            Series { strategy: Strategy::Dense, ..Series::new("misses_beats", Seeds::only(seed)) }.run(seed);
         run.parameters.extend(settings.clone().map(|(name, value)| (name.into(), value)));
         runner.run(&run).unwrap()
     };
@@ -141,8 +141,8 @@ fn a_second_bug_is_excused_only_if_it_needs_what_the_listed_one_does() {
             let has_symptom = !is_new || new == old;
             let context =
                 format!("{bugs}, budget {budget}, {:?}: {:?}", judged.trace.run, judged.verdict.failures);
-            assert_eq!(list.accepts("beats", &judged.verdict), has_symptom, "{context}");
-            assert!(list_of(&[&judged]).accepts("beats", &judged.verdict), "{context}");
+            assert_eq!(list.accepts("misses_beats", &judged.verdict), has_symptom, "{context}");
+            assert!(list_of(&[&judged]).accepts("misses_beats", &judged.verdict), "{context}");
             spent += usize::from(artifact(&judged).is_out_of_budget);
             with_new += usize::from(!has_symptom);
         }
@@ -157,10 +157,12 @@ fn a_failure_too_large_to_decide_is_excused_only_if_each_id_that_it_may_have_is_
 
     for (listed, missing) in [(&loss, &duplicate), (&duplicate, &loss)] {
         let list = list_of(&[listed]);
-        assert!(list.lists_all("beats", &large.verdict) && !list.accepts("beats", &large.verdict));
-        let doubt = list.doubt_of("beats", &large.verdict).unwrap();
+        assert!(
+            list.lists_all("misses_beats", &large.verdict) && !list.accepts("misses_beats", &large.verdict)
+        );
+        let doubt = list.doubt_of("misses_beats", &large.verdict).unwrap();
         assert!(doubt.contains(&artifact(missing).group().to_string()), "{doubt}");
     }
-    assert!(list_of(&[&loss, &duplicate]).accepts("beats", &large.verdict));
-    assert!(!list_of(&[&plain("restart")]).lists_all("beats", &large.verdict));
+    assert!(list_of(&[&loss, &duplicate]).accepts("misses_beats", &large.verdict));
+    assert!(!list_of(&[&plain("restart")]).lists_all("misses_beats", &large.verdict));
 }

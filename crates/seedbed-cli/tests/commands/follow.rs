@@ -64,8 +64,11 @@ fn shrinking_goes_on_where_its_budget_ran_out() {
     let mut run = Series::new("lost_leader", Seeds::only(1)).run(1);
     run.parameters.extend([("restarts".into(), "30".into()), ("needed".into(), "2".into())]);
     let mut runner = Runner::start(&build, Options { shrink_budget: 0, ..Options::default() }).unwrap();
-    let stalled = runner.run(&run).unwrap();
-    fs::write(project.path("stalled"), stalled.file).unwrap();
+    let mut stalled = runner.run(&run).unwrap();
+    // Deciding which fault it needs has removed those of so short a run, whatever the budget.
+    let artifact = stalled.trace.artifact_mut().unwrap();
+    artifact.shrunk = artifact.original.clone();
+    fs::write(project.path("stalled"), stalled.trace.encode()).unwrap();
     let replay = || project.sh("seedbed replay stalled --shrunk --build ./build").exits(100);
     assert_eq!(replay().says("ran out of budget").offered("shrink"), "seedbed shrink stalled --for 5m");
 

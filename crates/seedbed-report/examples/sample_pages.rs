@@ -125,9 +125,12 @@ fn two_requests() -> (Reproduction, Log) {
         let lost = log.then(ping, |datagram| What::Drop(Datagram { to, ..datagram }, Loss::Unreachable));
         log.entries[lost].node = to;
     }
-    for what in [What::Crash, What::Killed(0), What::Wipe] {
+    // A restart that wipes is never a kill, so this kill is no decision.
+    for (what, is_decided) in [(What::Crash, true), (What::Killed(0), false), (What::Wipe, true)] {
         log.at(2).add(NodeId(2), what);
-        log.decided();
+        if is_decided {
+            log.decided();
+        }
     }
     of.failure.subject = Some(log.at(5).add(ADA, What::Output("asking".into())) as u64);
     for (time, request, parts) in [(10, 1, 2), (20, 2, 3), (30, 1, 2)] {

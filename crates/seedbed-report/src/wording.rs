@@ -237,7 +237,7 @@ impl Names {
 
     /// Appends that line to `out`, followed by the entry's bytes in hexadecimal if `with_payload` is set.
     pub fn write_line(&self, out: &mut String, entry: &Entry, with_payload: bool) -> fmt::Result {
-        let star = if entry.decided { '*' } else { ' ' };
+        let star = if is_starred(entry) { '*' } else { ' ' };
         write!(out, "{:>8} {star} {:>11}  ", entry.index, entry.time)?;
         let start = out.len();
         self.write_who(out, entry, None)?;
@@ -305,9 +305,9 @@ pub(crate) fn peer(entry: &Entry) -> Option<NodeId> {
     if is_at_receiver(entry) { Some(datagram.from) } else { datagram.to }
 }
 
-/// Each decision has one star, since `--without` counts them. A wipe or a kill is part of the restart whose crash has it.
+/// Each decision has one star, since `--without` counts them. A wipe is part of the restart whose crash has it.
 pub(crate) fn is_starred(entry: &Entry) -> bool {
-    entry.decided && !matches!(entry.what, What::Wipe | What::Killed(_))
+    entry.decided && entry.what != What::Wipe
 }
 
 /// Whether an entry is a partition with some of `nodes` on each side. For a single node, either side will do.

@@ -1,5 +1,9 @@
 //! Following a failure into changed code: saved adaptations, `diff`, the nodes' output, and shrinking further.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
 use std::fs;
 
 use seedbed_format::{Seeds, Series, Trace};
@@ -40,6 +44,63 @@ fn a_decision_can_be_left_out_by_its_number() {
     adapt("--without 1,3").exits(0);
     for number in [0, 4] {
         adapt(&format!("--without {number}")).exits(2).says("the schedule has 3");
+    }
+}
+
+/// Is left with an unsynced write. If that outlives a restart, it mishandles a copy of a datagram.
+struct Leftover {
+    peer: Option<SocketAddr>,
+    has_leftover: bool,
+    seen: BTreeSet<u8>,
+}
+
+impl Node for Leftover {
+    type Config = Option<SocketAddr>;
+    type Command = ();
+    type Event = ();
+
+    fn boot(&peer: &Option<SocketAddr>, cx: &mut Context<()>) -> Self {
+        let has_leftover = cx.read("draft").is_some();
+        cx.write("draft", b"1");
+        (1..30).filter(|_| peer.is_some()).for_each(|number| cx.set_timer(millis(100 * number), number));
+        Self { peer, has_leftover, seen: BTreeSet::new() }
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<()>, number: u64) {
+        cx.send(self.peer.unwrap(), &[number as u8], Label::NONE);
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<()>, _: SocketAddr, payload: &[u8]) {
+        if !self.seen.insert(payload[0]) && self.has_leftover {
+            cx.emit(&());
+        }
+    }
+}
+
+#[seedbed::scenario(faults = [restart, kill, duplicate])]
+fn leftovers(sim: &mut Sim<Leftover>) -> Outcome {
+    let ada = sim.start("ada", None);
+    sim.start("bob", Some(sim.view().address(ada)));
+    sim.never("a copy counts", event!(())).during(secs(4))
+}
+
+#[test]
+fn decisions_are_numbered_as_the_story_stars_them() {
+    let project = Project::new();
+    let verdicts = project.run("leftovers --seeds 100").exits(100).all("verdict");
+    let files = Vec::from_iter(verdicts.iter().filter_map(|it| it["artifact"].as_str()));
+    for mark in ["kept its unsynced", "only its process ended"] {
+        let story = |file| project.sh(&format!("seedbed replay {file} --shrunk")).exits(100).stderr;
+        let (file, story) = files.iter().map(|&it| (it, story(it))).find(|it| it.1.contains(mark)).unwrap();
+        let stars = Vec::from_iter(story.lines().filter(|line| line.starts_with("  * ")));
+        assert!(stars.len() == 3 && !story.contains("hidden events include"), "{story}");
+        for (number, words) in [(1, "crashed"), (2, mark), (3, "duplicated")] {
+            assert!(stars[number - 1].contains(words), "{story}");
+            let without = format!("--shrunk --adapt --build ./build --without {number} --out rest");
+            project.sh(&format!("seedbed replay {file} {without}"));
+            let log = project.sh("seedbed log rest && rm rest").exits(0).stdout;
+            assert!(!log.contains(words) && log.contains("crashed") == (number > 1), "{number}: {log}");
+        }
     }
 }
 

@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use seedbed_format::log::{Entry, Filter};
-use seedbed_format::schedule::Decision;
+use seedbed_format::log::{Entry, Filter, What};
+use seedbed_format::schedule::{Action, Decision, Step};
 use seedbed_format::{
     Acceptance, Artifact, Attempt, Choices, Conclusion, Ending, Evidence, Extent, Failure, Horizon, Run,
     Schedule, StoredSchedule, Trace, Until, Which,
@@ -142,7 +142,7 @@ impl Runner {
         Ok(())
     }
 
-    /// Like [`adapt`](Self::adapt), without the decisions that have these numbers, counted from 1. It tries that
+    /// Like [`adapt`](Self::adapt), without the decisions that have these numbers among the stars of its log. It tries that
     /// schedule alone, since another might put the decisions back, so its pass rules nothing out.
     pub fn adapt_without(
         &mut self,
@@ -160,8 +160,9 @@ impl Runner {
                 "there is no decision {number}; the schedule has {count}, and the first is number 1"
             )));
         }
-        let kept = schedule.decisions.stream().zip(1..).filter(|(_, number)| !numbers.contains(number));
-        let decisions = kept.map(|(decision, _)| decision).collect();
+        let events = if which == Which::Shrunk { artifact.events() } else { Vec::new() };
+        let kept = schedule.decisions.stream().zip(as_starred(&schedule, &events));
+        let decisions = kept.filter(|(_, number)| !numbers.contains(number)).map(|(it, _)| it).collect();
         let edited = artifact.get_mut(which);
         edited.schedule = StoredSchedule::Whole(Schedule { decisions, ..schedule });
         if !numbers.is_empty() {
@@ -323,4 +324,27 @@ impl Runner {
         let choices = Choices::Recorded(Schedule { decisions, ..listed.clone() });
         Ok((self.attempt(&Attempt { choices, ..attempt.clone() }, drop)?.unmatched > 0).then_some(doubt))
     }
+}
+
+/// The number of each decision, from 1, in the order of the log. A schedule lists what a restart does to the disk before that
+/// restart, and a log after it. Any `events` of the log tell the writes that a scenario's own crash has kept.
+fn as_starred(schedule: &Schedule, events: &[Entry]) -> Vec<u64> {
+    let keeping = events.iter().filter(|it| it.decided && matches!(it.what, What::Kept { .. }));
+    let mut crashes = keeping.map(|it| it.id);
+    let mut numbers = Vec::from_iter(1..=schedule.decisions.len() as u64);
+    for (at, [decision, next]) in schedule.decisions.array_windows().enumerate() {
+        let (node, crash) = match decision {
+            Decision::Killed { node, restart } => (node, Some(*restart)),
+            Decision::Kept { node, .. } => (node, crashes.next()),
+            _ => continue,
+        };
+        if let Decision::Step(Step { id, action, .. }) = next
+            && let Action::Restart { node: restarted, .. } | Action::Redeploy { node: restarted, .. } = action
+            && restarted == node
+            && crash.is_none_or(|crash| crash == *id)
+        {
+            numbers.swap(at, at + 1);
+        }
+    }
+    numbers
 }

@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** An example was tried with the settings of the other night's nearest table. The table that must fail had the fewest settings, so it was the nearest.
 
-**Fix.** Only a series of which the night judged a run lends its settings. `report.json` has counted those since 0.6.0, and never counts a table that must fail, so stored nights need nothing new. A find under other settings names them.
+**Fix.** `report.json` says which series must fail, and those lend no settings. A night of 0.6.0 shows them by having judged none of their runs. That rule alone was tried first, and wrongly passed over a table whose runs all hang. A find under other settings names them.
 
 **Test.** `compare::an_example_is_never_tried_with_a_planted_defect_and_other_settings_are_named`.

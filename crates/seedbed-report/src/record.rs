@@ -95,6 +95,9 @@ pub struct SweepRecord {
     /// ones do not say.
     #[serde(default)]
     pub runs_by_series: Vec<u64>,
+    /// Which those are, counted from 0. Release 0.6.0 and earlier ones do not say.
+    #[serde(default)]
+    pub series_that_must_fail: Option<BTreeSet<usize>>,
     /// The groups of failures, the new ones first.
     pub groups: Vec<GroupRecord>,
     /// The list of known failures that it was judged with.
@@ -187,6 +190,7 @@ impl SweepRecord {
             example_runs: group.sample.keys().map(name_of_hash).collect(),
         });
         let runs = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.totals.pass + of.totals.fail));
+        let must_fail = |&at: &usize| tally.expected.tables.of(series[at].start).is_some();
         let cut_short = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.shortfalls));
         Self {
             version: VERSION,
@@ -203,6 +207,7 @@ impl SweepRecord {
             subject,
             runs: runs.collect(),
             runs_by_series: series.iter().map(|runs| tally.judged_among(runs.clone())).collect(),
+            series_that_must_fail: Some((0..series.len()).filter(must_fail).collect()),
             groups: groups.collect(),
             known: tally.known.list.clone(),
             measurements: measurements.into(),
@@ -235,11 +240,18 @@ impl SweepRecord {
         })
     }
 
-    /// The series of its plan that speak for its build. Those of a table that must fail do not, since their nodes are broken
-    /// on purpose, and nor does one of which no run was judged.
-    pub fn judged_series(&self) -> impl Iterator<Item = &Series> {
-        let all = self.subject.plan.series().enumerate();
-        all.filter(|&(at, _)| self.runs_by_series.get(at) != Some(&0)).map(|(_, (_, series))| series)
+    /// The series of its plan, apart from those of the tables that must fail, whose nodes are broken on purpose.
+    pub fn ordinary_series(&self) -> impl Iterator<Item = &Series> {
+        let must_fail = |at: usize| match &self.series_that_must_fail {
+            Some(all) => all.contains(&at),
+            None => self.runs_by_series.get(at) == Some(&0),
+        };
+        self.subject
+            .plan
+            .series()
+            .enumerate()
+            .filter(move |it| !must_fail(it.0))
+            .map(|(_, (_, series))| series)
     }
 
     /// The run and the group of each example, by the name of its file.

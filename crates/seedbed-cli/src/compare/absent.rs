@@ -41,7 +41,7 @@ impl AbsentExamples {
         };
         let mut runner = Runner::start(&build, options)?;
         runner.set_known(sweep.record.known.symptoms_for(&run.scenario));
-        let series = sweep.record.judged_series().find(|it| it.run(run.seed) == run);
+        let series = sweep.record.ordinary_series().find(|it| it.run(run.seed) == run);
         runner.set_ranges(series.map(Series::ranges).unwrap_or_default());
         let judged = runner.try_run(&run)?;
         let index = judged.verdict.failures.iter().position(|failure| failure.group() == group);

@@ -232,9 +232,9 @@ fn forget_defaults(trace: &mut Trace) {
     trace.artifact_mut().into_iter().flat_map(|it| &mut it.exposure).for_each(|it| it.defaults.clear());
 }
 
-/// Of the series that a sweep judged and that have the scenario of `run`, the one that agrees with it most.
+/// Of a sweep's ordinary series that have the scenario of `run`, the one that agrees with it most.
 fn nearest_series<'a>(sweep: &'a SweepRecord, run: &Run) -> Option<&'a Series> {
-    let series = sweep.judged_series().filter(|series| series.scenario == run.scenario);
+    let series = sweep.ordinary_series().filter(|series| series.scenario == run.scenario);
     series.min_by_key(|series| differences(&parameters_in(series, run), &run.parameters))
 }
 
@@ -258,7 +258,7 @@ fn has_edited_table(own: &SweepRecord, other: &SweepRecord, run: &Run) -> bool {
         };
         !differing(&parameters, &run.parameters).any(is_drawn)
             && own
-                .judged_series()
+                .ordinary_series()
                 .all(|it| (&it.scenario, &it.settings) != (&tried.scenario, &tried.settings))
     })
 }

@@ -62,7 +62,7 @@ impl Node for Leftover {
     fn boot(&peer: &Option<SocketAddr>, cx: &mut Context<()>) -> Self {
         let has_leftover = cx.read("draft").is_some();
         cx.write("draft", b"1");
-        (1..30).filter(|_| peer.is_some()).for_each(|number| cx.set_timer(millis(100 * number), number));
+        (1..30).filter(|_| peer.is_some()).for_each(|number| _ = cx.set_timer(millis(100 * number), number));
         Self { peer, has_leftover, seen: BTreeSet::new() }
     }
 

@@ -66,8 +66,9 @@ impl Node for Leftover {
         Self { peer, has_leftover, seen: BTreeSet::new() }
     }
 
-    fn on_timer(&mut self, cx: &mut Context<()>, number: u64) {
-        cx.send(self.peer.unwrap(), &[number as u8], Label::NONE);
+    fn on_timer(&mut self, cx: &mut Context<()>, _: u64) {
+        let tenths = cx.now().elapsed().as_millis() / 100;
+        cx.send(self.peer.unwrap(), &[tenths as u8], Label::NONE);
     }
 
     fn on_datagram(&mut self, cx: &mut Context<()>, _: SocketAddr, payload: &[u8]) {
@@ -88,7 +89,8 @@ fn leftovers(sim: &mut Sim<Leftover>) -> Outcome {
 fn decisions_are_numbered_as_the_story_stars_them() {
     let project = Project::new();
     let verdicts = project.run("leftovers --seeds 100").exits(100).all("verdict");
-    let files = Vec::from_iter(verdicts.iter().filter_map(|it| it["artifact"].as_str()));
+    let small = verdicts.iter().filter(|it| it["shrunk"]["decisions"] == 3);
+    let files = BTreeSet::from_iter(small.filter_map(|it| it["artifact"].as_str()));
     for mark in ["kept its unsynced", "only its process ended"] {
         let story = |file| project.sh(&format!("seedbed replay {file} --shrunk")).exits(100).stderr;
         let (file, story) = files.iter().map(|&it| (it, story(it))).find(|it| it.1.contains(mark)).unwrap();

@@ -41,6 +41,7 @@ fn sweep(build: &str) -> SweepFolder {
             subject,
             runs,
             runs_by_series: Vec::new(),
+            series_that_must_fail: None,
             groups,
             known: Default::default(),
             by_seed: Default::default(),

@@ -96,18 +96,20 @@ impl Runner {
         if inquiry.horizon().is_none() {
             return Ok(BTreeSet::new());
         }
-        let (mut other, mut spent) = (Self::start(&self.build, self.options.clone())?, 0);
-        other.stored_limits = self.stored_limits;
-        for entropy_salt in 1..=SALTS_MAX {
-            let Some(horizon) = inquiry.horizon().filter(|_| spent < BUDGET_EVENTS) else { break };
-            let plain = Attempt { give_up_at: just_after(horizon), ..attempt.clone() };
-            let salted = Attempt { entropy_salt, ..plain.clone() };
-            let compared = side_by_side([self, &mut other], [&plain, &salted], &mut |it| inquiry.vouch(it));
-            let Some(compared) = unless_hopeless(compared)? else { break };
-            inquiry.end_salt(&compared.parting);
-            spent += compared.endings[1].events + compared.endings[1].calls_of_executables();
-        }
-        self.usage.add(other.usage);
+        let usage = self.with_runner_of(&self.build.clone(), |own, other| {
+            let mut spent = 0;
+            for entropy_salt in 1..=SALTS_MAX {
+                let Some(horizon) = inquiry.horizon().filter(|_| spent < BUDGET_EVENTS) else { break };
+                let plain = Attempt { give_up_at: just_after(horizon), ..attempt.clone() };
+                let salted = Attempt { entropy_salt, ..plain.clone() };
+                let compared = side_by_side([own, other], [&plain, &salted], &mut |it| inquiry.vouch(it));
+                let Some(compared) = unless_hopeless(compared)? else { break };
+                inquiry.end_salt(&compared.parting);
+                spent += compared.endings[1].events + compared.endings[1].calls_of_executables();
+            }
+            Ok([own.usage, other.usage])
+        })?;
+        usage.into_iter().for_each(|usage| self.usage.add(usage));
         Ok(inquiry.drawn())
     }
 }

@@ -66,6 +66,19 @@ The runs themselves took 17 to 22 core-seconds, on an overloaded machine. The tw
 
 None was reported as a change. Most of the new entries are for each kind's payload, and for the keys, nonces and request ids that the tap reports. **No edit had more than 60 runs.**
 
+| Regression, in the same 60 seeds | Before | Now |
+| --- | --- | --- |
+| `new-peer-not-pinged` | 1 change | 1 change |
+| `timeout-drops-session` | 8 changes | 7 changes |
+| `no-resend-under-new-keys` | 3 changes | 3 changes |
+| `failed-peer-stays-connected` | 106, with no change | The same |
+
+Three others that twin runs showed before were not run again.
+
+One run of the crate with 500 nodes took 25 to 32 core-seconds. With equal hashes its twin took 57 more. With `counter-little-endian` it took 111, and all of it was compared. The largest process had 1.2 GiB either way.
+
+The first version started the old build anew for each run's salts. Small runs then took five times as long as with the old comparison, so that process now stays.
+
 ## The generated test
 
 `twin_programs.rs` has a node interpret random programs, and mutates one step. On the old comparison, 6 of 18 mutations were green with equal draws: each of a payload, of an event's tail and of a value derived from a draw. Three of nine harmless programs were not green. Now none is wrong.

@@ -73,12 +73,14 @@ impl seedbed::Wording<Drummer> for Watcher {
     }
 }
 
-#[seedbed::scenario(faults = [], params(rounds = 2, numbers = 0))]
+#[seedbed::scenario(faults = [], params(nodes = 1, rounds = 2, numbers = 0))]
 fn drummer(sim: &mut Sim<Drummer>) -> Outcome {
     let (rounds, is_watched) = (sim.param("rounds")?, std::rc::Rc::default());
     sim.wording(Watcher(std::rc::Rc::clone(&is_watched)));
     let config = (rounds, sim.param("numbers")?);
-    sim.start("ada", config);
+    for number in 0..sim.param::<u32>("nodes")? {
+        sim.start(&format!("n{number}"), config);
+    }
     sim.run_for(millis(rounds) + secs(1))?;
     sim.check("is-not-watched", !(has(NOTICES_A_WATCHER) && is_watched.get()))
 }
@@ -91,9 +93,9 @@ fn run(project: &Project, more: &str) -> Said {
 #[test]
 fn a_difference_after_a_million_events_is_seen_and_a_redraw_hides_none_of_them() {
     let project = project_with(ENDS_LOUDLY);
-    run(&project, "--set rounds=350000").exits(106).says("more `datagram Extra`");
+    run(&project, "--set nodes=500 --set rounds=700").exits(106).says("more `datagram Extra`");
     edit(&project, REDRAWS);
-    let said = run(&project, "--set rounds=350000 --set numbers=1").exits(0);
+    let said = run(&project, "--set nodes=500 --set rounds=700 --set numbers=1").exits(0);
     assert_eq!(said.last("summary")["twins"]["share_compared"], 1.0);
 }
 

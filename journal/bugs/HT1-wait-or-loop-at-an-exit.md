@@ -11,7 +11,7 @@ Conversely, a correct thread that waits busily for more than 100 ms for one that
 Both other choices were built. Blaming all such work refused ordinary programs (BT10), and blaming none hid loops at plain mutexes (BL7).
 
 **Since 0.6.0,** [the new rules](../busy-time-and-returns.md) do not ask what holds the loop up. An exit is inconclusive if it follows a second in which other threads yielded or spun for over 20 ms, so the loop of 50 ms no longer passes.
-What still passes is a loop that was under that bound in the exit's second and the one before: it began just before, or has been held up since. For a loop that only makes calls the bound is 500 ms.
+What still passes is a loop that was under that bound in the exit's second and the one before: it began just before, or has been held up since with no order to exit. A hold at a known lock [no longer excuses it](EB1-lock-of-a-third-thread.md), unless the holder idles or the node is an executable. For a loop that only makes calls the bound is 500 ms.
 A bound of 2 ms catches a loop of 5 ms, and by the same measure refuses BT10's correct wait of 5 ms. `sim.set_busy_bound` chooses.
 
 **Test.** `work_at_an_exit::no_way_of_exiting_hides_a_loop_or_blames_a_brief_one` in the canaries.

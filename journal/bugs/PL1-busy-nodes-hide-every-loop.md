@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** The declaration lifted every bound, though all that it says is that the node polls.
 
 **Fix.** When such a node stops, each thread that is busy must wait, yield or look for input within 10 s. Otherwise the run is inconclusive. It does not fail, since a worker may spin on a queue by design.
-`set_busy_bound` with a whole second declares that. A loop that polls, yields or waits for another thread in each round, looks like the declared work, and the manual's limits say so.
+`set_busy_bound` with a whole second declares that. A loop that polls, yields or waits for another thread in each round, looks like the declared work, and the manual's limits say so. A stall or slow blocks do not count as listening.
 
 **Test.** `busy_loops::a_node_that_is_declared_busy_must_still_listen_with_each_thread` in the canaries. It was not run without the fix, but `a_bound_of_a_second_lets_a_busy_node_spin` shows one of its loops passing under the old rule.

@@ -33,6 +33,12 @@ impl Bottleneck {
         (time.as_nanos().saturating_mul(self.rate.into()) / NANOS_PER_SECOND).try_into().unwrap_or(u32::MAX)
     }
 
+    /// The same, with no more of a queue than lets each packet pass within this time, even the one that finds it full.
+    #[must_use]
+    pub fn draining_within(self, time: Duration) -> Self {
+        Self { queue: self.queue.min(self.bytes_in(time).saturating_sub(Self::PACKET_MAX)), ..self }
+    }
+
     /// What becomes of a packet of so many `bytes` that comes `now`, if the queue will be empty at `free_at`. It is `None` if
     /// there is no room.
     pub fn admit(self, bytes: u32, now: VirtualTime, free_at: VirtualTime) -> Option<Stay> {

@@ -83,6 +83,11 @@ pub trait HostedBoot {
     /// but a loop that other threads often hold up takes it all.
     fn let_work_run(&mut self, _limit: BusyTime) {}
 
+    /// Whether this thread waits for a lock whose holder does not idle.
+    fn is_held_up(&mut self, _thread: u32) -> bool {
+        false
+    }
+
     /// Has the sockets of such a boot seem readable, or no longer. A runtime's task may ask only a socket that has been so.
     fn offer_input(&mut self, _is_offered: bool) {}
 

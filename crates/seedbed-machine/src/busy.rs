@@ -80,6 +80,8 @@ pub struct Activity {
     /// What an exit is judged by: the most of its threads' time in the present second, in the one before, and at the orders
     /// that may have ended a loop.
     pub peak: BusyTime,
+    /// The threads that wait for another, however long ago they began to, each with how busy it was until then.
+    pub before_waiting: Vec<(u32, BusyTime)>,
     /// How often their work has had to be interrupted, since it was [let run](crate::boot::HostedBoot::let_work_run).
     pub overruns: u32,
     /// When it left the run or last had such an overrun, and for how long any thread at all has been busy since.

@@ -6,7 +6,6 @@ mod set;
 pub use dial::{Dial, FaultShape};
 pub use set::Faults;
 
-use seedbed_format::bottleneck::Bottleneck;
 use seedbed_format::schedule::{
     Action, Arrival, DiskFault, Fate, Forgery, Impairment, Slowness, StreamFault,
 };
@@ -127,9 +126,7 @@ impl Allowance {
             Action::Impair { impairment, duration, .. } => {
                 *duration = duration.map(|duration| duration.min(self.longest));
                 if let Impairment::Uplink(link) | Impairment::Downlink(link) = impairment {
-                    // It leaves time for the packet that finds it full.
-                    link.queue =
-                        link.queue.min(link.bytes_in(self.longest).saturating_sub(Bottleneck::PACKET_MAX));
+                    *link = link.draining_within(self.longest);
                 }
                 if let Impairment::SlowProcessor(Slowness { per_input, per_block }) = impairment {
                     *per_input = (self.longest / 2).min(*per_input);

@@ -115,6 +115,7 @@ pub(super) fn watch(mut child: Child, terms: &Terms, runner: &mut Runner<'_>) ->
     let unfinished = match status.code() {
         Some(stop::FINISHED) => None,
         Some(stop::OUT_OF_MEMORY) => Some(Unfinished::Memory(terms.limits.memory)),
+        Some(stop::UNREADABLE) => Some(Unfinished::Killed(libc::SIGBUS)),
         Some(stop::EXPLAINED) => {
             Some(Unfinished::Died(output.split_off(output.rfind('\n').map_or(0, |end| end + 1))))
         }

@@ -73,8 +73,13 @@ impl LocalNodes {
     fn fate_of_ended(&mut self, node: NodeId, allowance: Allowance) -> Fate {
         let activity = self.boot_of(node).activity(true);
         let excess = match allowance {
+            Allowance::Bounded(bound) if activity.peak.exceeds(bound) => {
+                Some(Fate::EndedBusy(activity.peak.total))
+            }
             Allowance::Bounded(bound) => {
-                activity.peak.exceeds(bound).then_some(Fate::EndedBusy(activity.peak.total))
+                let mut suspects = activity.before_waiting.iter().filter(|(_, time)| time.exceeds(bound));
+                let held_up = suspects.find(|&&(thread, _)| self.boot_of(node).is_held_up(thread));
+                held_up.map(|(_, time)| Fate::EndedBusy(time.total))
             }
             Allowance::WhileListening => {
                 activity.deaf.iter().any(|deaf| deaf.busy > BUSY_MAX).then_some(Fate::StaysDeaf)

@@ -162,6 +162,9 @@ impl World {
         {
             self.conclusion.get_or_insert(Conclusion::Rejected(crate::code_points::refusal_of(point)));
         } else {
+            if lasts.is_fault() {
+                self.impairments.longest_fault = self.scheduler.allowance.longest;
+            }
             self.impairments.begin(node, id, impairment, lasts, &mut self.timeline);
         }
     }

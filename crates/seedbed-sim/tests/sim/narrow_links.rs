@@ -194,3 +194,24 @@ fn every_strategy_fills_both_queues_keeps_order_ends_within_the_longest_fault_an
         assert!(losses.contains(&Loss::UplinkFull) && losses.contains(&Loss::DownlinkFull), "{strategy}");
     }
 }
+
+#[test]
+fn no_packet_stays_beyond_the_longest_fault_however_a_strategy_raises_the_rate() {
+    use seedbed_format::schedule::{Action, Decision, Schedule, Step, Trigger};
+    use seedbed_format::{EventId, VirtualTime};
+    let step = |number: u64| {
+        let impairment = Impairment::Uplink(Bottleneck { rate: 8000 << number, queue: u32::MAX });
+        let action = Action::Impair { node: NodeId(0), impairment, duration: Some(secs(2)) };
+        let when = Trigger::At(VirtualTime::ZERO + millis(1 + 100 * number));
+        Decision::Step(Step { id: EventId(number + 1), when, action })
+    };
+    let schedule = Schedule { decisions: Vec::from_iter((0..4).map(step)).into(), ..Schedule::default() };
+    let (_, log) = play_attempt(&attempt(1, Strategy::Guided, Choices::Recorded(schedule)), |sim| {
+        let [ada, bob, _] = trio(sim);
+        sim.allow(Faults::NARROW_LINK);
+        (0..500).try_for_each(|_| sim.run_for(millis(1)).map(|()| send(sim, ada, bob)))
+    });
+    let stay = |entry: Entry| if let What::Queue(_, _, stay) = entry.what { Some(stay.time) } else { None };
+    let longest = log.into_iter().filter_map(stay).max().unwrap();
+    assert!((millis(1800)..=secs(2)).contains(&longest), "{longest:?}");
+}

@@ -159,3 +159,22 @@ fn it_is_not_paused_and_a_signal_does_not_wait() {
         sim.check("it has ended", !sim.view().is_up(bob))
     });
 }
+
+#[test]
+fn timers_that_fell_due_before_a_sleep_keep_their_order() {
+    let script: Script = |sim| {
+        sim.set_links(Links { latency: millis(10)..millis(10), ..Links::default() });
+        let (ada, bob) = pair(sim);
+        sim.impair(bob, Impairment::SlowProcessor(Slowness::per_input(COST)));
+        (11..19).chain([27, 28]).for_each(|delay| sim.command(bob, Command::Set(millis(delay), vec![])));
+        sim.command(ada, Command::Send(sim.view().address(bob), 1));
+        sim.run_for(millis(25))?;
+        sim.suspend(bob);
+        sim.run_for(secs(1))?;
+        sim.resume(bob);
+        sim.run_for(secs(1))
+    };
+    let (_, log) = play_attempt(&attempt(1, Strategy::Guided, Choices::Strategy), script);
+    let token = |entry: Entry| if let What::Timer(token, ..) = entry.what { Some(token) } else { None };
+    assert_eq!(Vec::from_iter(log.into_iter().filter_map(token)), Vec::from_iter(0..10));
+}

@@ -90,6 +90,9 @@ fn an_exit_has_no_answer_if_it_follows_a_second_over_the_bound() {
         ("wait", "500", "3000", "exit twice", "20", false),
         ("poll std", "5", "0", "exit", "2", true),
         ("poll parking", "15", "500", "exit", "20", true),
+        ("poll std", "300", "3000", "exit", "20", true),
+        ("poll parking", "300", "8000", "exit", "20", true),
+        ("poll std", "5", "3000", "exit", "20", false),
         ("poll semaphore", "300", "100", "exit", "20", true),
     ];
     let mut wrong = Vec::new();

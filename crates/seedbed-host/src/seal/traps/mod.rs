@@ -27,6 +27,7 @@ use super::memory::private::FloatMode;
 use super::memory::{libraries, mapped_files, shared_statics, stack_margin};
 use super::state::{SEALED, TRAPS_SYSTEM_CALLS};
 use super::symbols::executable;
+use super::symbols::executable::Executable;
 use crate::entry;
 use crate::seal::interruptibility::uninterrupted;
 use fault::refuse;
@@ -166,6 +167,14 @@ fn emulate(instruction: [u8; 3], registers: &mut [libc::greg_t]) -> Option<i64> 
     Some(2)
 }
 
+/// Whether a `SIGBUS` tells of bad memory, or of a page of a loaded object that its file cannot give. No code can cause those.
+fn is_fault_of_machine(code: c_int, address: usize) -> bool {
+    let holds =
+        |object: Executable| object.segments(libc::PT_LOAD).any(|(_, range)| range.contains(&address));
+    matches!(code, libc::BUS_MCEERR_AR | libc::BUS_MCEERR_AO)
+        || code == libc::BUS_ADRERR && (holds(Executable::locate()) || Executable::libraries().any(holds))
+}
+
 unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes the signal's description and the interrupted context.
     let (info, machine) = unsafe { (&*info, &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext) };
@@ -193,6 +202,9 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     }
     // SAFETY: all these signals carry an address.
     let address = unsafe { info.si_addr() }.addr();
+    if signal == libc::SIGBUS && is_fault_of_machine(info.si_code, address) {
+        super::stop::unreadable();
+    }
     if signal == libc::SIGSEGV && shared_statics::let_store(address) {
         return;
     }
@@ -233,4 +245,22 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
         _ => "touched invalid memory",
     };
     refuse(cause, || libraries::why_closed(address).unwrap_or_default())
+}
+
+#[test]
+fn a_page_of_the_build_that_cannot_be_read_is_no_nodes_failure() {
+    #[repr(align(4096))]
+    struct Page([u8; 4096]);
+    static PAGE: Page = Page([1; 4096]);
+    let touch = || {
+        handle(libc::SIGBUS, on_crash, 0);
+        // SAFETY: nothing else uses the page. Like a bad sector, an empty file answers a touch with `SIGBUS`.
+        unsafe {
+            let (file, flags) =
+                (libc::memfd_create(c"empty".as_ptr(), 0), libc::MAP_PRIVATE | libc::MAP_FIXED);
+            let page = libc::mmap(PAGE.0.as_ptr().cast_mut().cast(), 4096, libc::PROT_READ, flags, file, 0);
+            page.cast::<u8>().read_volatile().into()
+        }
+    };
+    assert_eq!(crate::server::forks::in_fork(touch).unwrap().code(), Some(super::stop::UNREADABLE));
 }

@@ -44,7 +44,7 @@ pub(crate) enum Lasts {
 }
 
 impl Lasts {
-    fn is_fault(self) -> bool {
+    pub fn is_fault(self) -> bool {
         matches!(self, Self::Until(_) | Self::WhileAllowed)
     }
 }
@@ -91,6 +91,8 @@ pub(crate) struct Impairments {
     mappings: BTreeMap<(IpAddr, bool), nat::Mappings>,
     /// The same for IPv6, which a NAT filters and does not translate.
     pinholes: BTreeMap<(NodeId, bool), nat::Mappings>,
+    /// The longest fault, as it was when a strategy last impaired a node.
+    pub longest_fault: Duration,
     /// The nodes that have waited until a time of their calendar.
     pub hear_steps: BTreeSet<NodeId>,
 }
@@ -111,7 +113,7 @@ impl Impairments {
             machines.resize_with(node.index(), Machine::default);
             machines.push(Machine { active });
         }
-        Self { machines, ..Self::default() }
+        Self { machines, longest_fault: self.longest_fault, ..Self::default() }
     }
 
     /// Whether a strategy's impairment would make a difference, given the scenario's own.
@@ -274,10 +276,14 @@ impl Impairments {
     /// The rate and the queue of one direction of the node's link, if it is narrow.
     #[inline]
     pub fn bottleneck(&self, node: NodeId, direction: Direction) -> Option<Bottleneck> {
-        self.machines.get(node.index())?.find(|impairment| match (impairment, direction) {
-            (Impairment::Uplink(it), Direction::Up) | (Impairment::Downlink(it), Direction::Down) => Some(it),
-            _ => None,
-        })
+        self.machines.get(node.index())?.find(|impairment| narrowing(impairment, direction))
+    }
+
+    /// For how long a packet may stay in that queue, if a strategy has narrowed the link.
+    pub fn longest_stay(&self, node: NodeId, direction: Direction) -> Option<Duration> {
+        let mut active = self.machines.get(node.index())?.active.iter();
+        let in_force = active.rfind(|active| narrowing(active.impairment, direction).is_some())?;
+        in_force.lasts.is_fault().then_some(self.longest_fault)
     }
 
     /// What the node's work costs, if its processor is slow.
@@ -398,6 +404,13 @@ impl Impairments {
                 local.map(|(_, port)| Some(port)).ok_or(Loss::Nat)
             }
         }
+    }
+}
+
+fn narrowing(impairment: Impairment, direction: Direction) -> Option<Bottleneck> {
+    match (impairment, direction) {
+        (Impairment::Uplink(it), Direction::Up) | (Impairment::Downlink(it), Direction::Down) => Some(it),
+        _ => None,
     }
 }
 

@@ -1,13 +1,13 @@
 //! The queues of narrow links. A packet joins its sender's before it gets its fate, and its receiver's when it arrives.
 //!
-//! Its stay is settled as it joins. So a queue outlives its [`Bottleneck`] and its node's crash, as a modem's would, and
+//! Its stay is settled as it joins. So a queue outlives its [`Bottleneck`](crate::Bottleneck) and its node's crash, as a modem's would, and
 //! later packets wait behind what is left of it.
 
 use super::state::{Network, TICK};
 use crate::record::RecordKind;
 use crate::world::impairments::Impairments;
 use crate::world::timeline::Timeline;
-use seedbed_format::bottleneck::{Bottleneck, Direction, Stay};
+use seedbed_format::bottleneck::{Direction, Stay};
 use seedbed_format::log::{Datagram, Loss};
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_machine::wire;
@@ -46,7 +46,7 @@ impl Network {
         if !self.is_narrow(from, Direction::Up, impairments, sent) || to == Some(from) {
             return Passage::Free;
         }
-        self.enter(datagram, from, Direction::Up, impairments.bottleneck(from, Direction::Up), sent)
+        self.enter(datagram, from, Direction::Up, impairments, sent)
     }
 
     /// Gives a flight that has just started the passage of its packet and its sender's MTU, and says whether it goes on.
@@ -95,9 +95,8 @@ impl Network {
         impairments: &Impairments,
         timeline: &mut Timeline,
     ) {
-        let (datagram, bottleneck) =
-            (self.flights[slot].datagram, impairments.bottleneck(to, Direction::Down));
-        let Passage::Queued(stay) = self.enter(&datagram, to, Direction::Down, bottleneck, timeline.now())
+        let datagram = self.flights[slot].datagram;
+        let Passage::Queued(stay) = self.enter(&datagram, to, Direction::Down, impairments, timeline.now())
         else {
             return self.lose_to_congestion(slot, Loss::DownlinkFull, timeline);
         };
@@ -117,7 +116,7 @@ impl Network {
         datagram: &Datagram,
         node: NodeId,
         direction: Direction,
-        bottleneck: Option<Bottleneck>,
+        impairments: &Impairments,
         now: VirtualTime,
     ) -> Passage {
         let (free_at, length) = (self.queues.free_at(node, direction), datagram.length);
@@ -125,8 +124,10 @@ impl Network {
             Some(_) => wire::tcp_size(length, datagram.destination),
             None => wire::udp_size(length, datagram.destination),
         };
+        let bottleneck = self.queues.corrected(node, direction, impairments, now);
         let stay = match bottleneck {
-            Some(link) => (self.queues.corrected(node, direction, link, now).admit(bytes, now, free_at))
+            Some(link) => link
+                .admit(bytes, now, free_at)
                 .map(|stay| Stay { ahead: self.queues.bytes(node, direction, now), ..stay }),
             None => Some(Stay { ahead: 0, time: free_at - now + TICK }),
         };

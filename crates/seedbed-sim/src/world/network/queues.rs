@@ -1,5 +1,6 @@
 //! When the queues of each node's link will be empty, and how much they hold.
 
+use crate::world::impairments::Impairments;
 use seedbed_format::bottleneck::{Bottleneck, Direction};
 use seedbed_format::{NodeId, VirtualTime};
 
@@ -34,19 +35,22 @@ impl Queues {
         self.stretches(node, direction).iter().fold((0, now), add).0
     }
 
-    /// A bottleneck takes all that is queued to pass at its own rate. This gives the one that has, by that sum, the room that
-    /// is truly left.
+    /// A bottleneck takes all that is queued to pass at its own rate. If the link is narrow, this gives the one that has, by
+    /// that sum, the room that is truly left. A strategy's also ends each stay within the longest fault.
+    #[inline]
     pub fn corrected(
         &self,
         node: NodeId,
         direction: Direction,
-        link: Bottleneck,
+        impairments: &Impairments,
         now: VirtualTime,
-    ) -> Bottleneck {
+    ) -> Option<Bottleneck> {
+        let link = impairments.bottleneck(node, direction)?;
         let seeming = link.bytes_in(self.free_at(node, direction).max(now) - now);
         let queue = (u64::from(link.queue) + u64::from(seeming))
             .saturating_sub(self.bytes(node, direction, now).into());
-        Bottleneck { queue: queue.try_into().unwrap_or(u32::MAX), ..link }
+        let link = Bottleneck { queue: queue.try_into().unwrap_or(u32::MAX), ..link };
+        Some(impairments.longest_stay(node, direction).map_or(link, |time| link.draining_within(time)))
     }
 
     /// Adds a packet that will have passed at `until`. One with no rate takes no room.

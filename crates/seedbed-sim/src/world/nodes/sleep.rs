@@ -40,17 +40,15 @@ impl NodeTable {
     /// If the node's machine is asleep, wakes it, and returns for how long it has slept and the event that began that.
     pub fn wake(&mut self, node: NodeId, timeline: &mut Timeline) -> Option<(Duration, EventId)> {
         let (since, id) = self.states[node.index()].asleep.take()?;
-        let (now, slept) = (timeline.now(), timeline.now() - since);
+        let slept = timeline.now() - since;
         self.states[node.index()].slept += slept;
         // A kernel knows which of its deadlines move, and its one timer may come early.
         if !self.has_threads(node) && !slept.is_zero() {
-            for (number, timer) in self.timers.numbered(node) {
-                self.set_timer(
-                    node,
-                    number,
-                    Timer { deadline: now.max(timer.deadline + slept), ..timer },
-                    timeline,
-                );
+            // Those that were due before it slept have their places among the inputs that wait.
+            for (number, timer) in
+                self.timers.numbered(node).into_iter().filter(|(_, it)| it.deadline > since)
+            {
+                self.set_timer(node, number, Timer { deadline: timer.deadline + slept, ..timer }, timeline);
             }
         }
         Some((slept, id))

@@ -39,6 +39,7 @@ pub(super) enum Request {
 
 /// Any other use of a node. All but `Tell` have an answer.
 #[derive(Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "it is encoded as soon as it is made")]
 pub(super) enum Call<'a> {
     Tell(Order),
     Ask(#[serde(borrow)] Question<'a>),

@@ -62,7 +62,10 @@ pub enum Question<'a> {
 
 /// A question for which the node's code may be run or inspected, apart from the run. Each has such a method too.
 #[derive(Serialize, Deserialize)]
-#[allow(clippy::large_enum_variant, reason = "it is only passed on, and a box would be allocated at each stop")]
+#[allow(
+    clippy::large_enum_variant,
+    reason = "it is only passed on, and a box would be allocated at each stop"
+)]
 pub enum Inquiry<'a> {
     /// It is run on under these conditions.
     Fate(Allowance, Conditions),

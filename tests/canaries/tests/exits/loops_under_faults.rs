@@ -152,9 +152,12 @@ fn loops_under_a_fault(sim: &mut Sim<Blocking<Looper>>) -> Outcome {
     match ending.split(' ').next() {
         Some("signal") => sim.signal(ada, Signal::Terminate),
         Some("command") => sim.command(ada, ()),
-        Some("kill") => return Ok(sim.kill(ada)),
-        Some("crash") => return Ok(sim.crash(ada)),
+        Some("kill") => sim.kill(ada),
+        Some("crash") => sim.crash(ada),
         _ => {}
+    }
+    if matches!(ending.as_str(), "kill" | "crash") {
+        return Ok(());
     }
     sim.wait(seedbed::exited(ada)).within(secs(31)).map(drop)
 }

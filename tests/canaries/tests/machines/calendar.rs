@@ -93,7 +93,11 @@ fn a_step_moves_only_the_waits_until_a_time_of_the_calendar(sim: &mut Sim<Blocki
         3..6 => (0, 10),
         _ => (libc::ECANCELED, 1),
     };
-    calls(sim, all[place], |sim, ada| Ok(sim.impair(ada, Impairment::Skew(step * 1_000_000_000))), expected)
+    let act = |sim: &mut Sim<_>, ada| {
+        sim.impair(ada, Impairment::Skew(step * 1_000_000_000));
+        Ok(())
+    };
+    calls(sim, all[place], act, expected)
 }
 
 #[seedbed::test(seeds = 1)]

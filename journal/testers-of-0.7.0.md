@@ -6,9 +6,9 @@ The testers were models. Each had the brief, the promises and the known bugs, an
 
 | Part | Finds | What held |
 | --- | --- | --- |
-| The core | RA1 to RA7 | One core and three gave the same files in 23 runs of 60 to 250 nodes. Failures replayed and shrank among up to 500. The reference node passed 2,071 runs under the faults of machines. Fifteen killed attempts gave no pass |
-| Clients and connectors | RB1 to RB6 | The reference node passed 304 runs of 50 to 500 nodes. go-ethereum never diverged, even as all of 50 nodes |
-| The operator's tools, and the record | RC1 to RC7 | In 35 episodes of faults on three and five coordinators, none of 83,950 verdicts was lost, doubled or changed. Upgrades and backups under I/O errors lost nothing |
+| The core | OA1 to OA7 | One core and three gave the same files in 23 runs of 60 to 250 nodes. Failures replayed and shrank among up to 500. The reference node passed 2,071 runs under the faults of machines. Fifteen killed attempts gave no pass |
+| Clients and connectors | OB1 to OB6 | The reference node passed 304 runs of 50 to 500 nodes. go-ethereum never diverged, even as all of 50 nodes |
+| The operator's tools, and the record | OC1 to OC7 | In 35 episodes of faults on three and five coordinators, none of 83,950 verdicts was lost, doubled or changed. Upgrades and backups under I/O errors lost nothing |
 
 The record was judged by the outside audit's own judge, without its self-test and its builds with threads. P39 and P622 each ran out of time once, and load could not be ruled out (DA10).
 A real kill for lack of memory was not tried, since the tester had no control group of its own.

@@ -1,4 +1,4 @@
-# RA3. A branch's file lacked the limit that the branch needed
+# OA3. A branch's file lacked the limit that the branch needed
 
 Status: fixed
 

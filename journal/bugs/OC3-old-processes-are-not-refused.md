@@ -1,4 +1,4 @@
-# RC3. Processes of 0.6.0 and 0.7.0 accept each other
+# OC3. Processes of 0.6.0 and 0.7.0 accept each other
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# RA1. `branch` said "avoided" if another node's value went wrong first
+# OA1. `branch` said "avoided" if another node's value went wrong first
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# RA6. `branch --drop` refused a stall, and said that it was no fault
+# OA6. `branch --drop` refused a stall, and said that it was no fault
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# RA5. `branch` at a repeated segment of TCP changed another event
+# OA5. `branch` at a repeated segment of TCP changed another event
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# RC2. After the upgrade, a sweep with `--against` that 0.6.0 saved cannot be read
+# OC2. After the upgrade, a sweep with `--against` that 0.6.0 saved cannot be read
 
 Status: fixed
 

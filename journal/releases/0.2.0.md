@@ -173,7 +173,7 @@ Traces, artifacts, kept regressions and coordinator data from 0.1.0 open unchang
 - A build linked on a newer glibc than the workers' made every run inconclusive. It is now refused, with the remedy.
 - Root without capabilities could not sweep, a limit on address space got the wrong advice, and workers held gigabytes of builds in memory.
 - With one coordinator dead, restarting another stopped the cluster until the dead one was replaced. It is now
-  [retired](../../docs/internals/ledger.md#retirement) after 20 s, and the others can restart in turn.
+  retired after 20 s, and the others can restart in turn.
 - A deleted sweep's build kept its disk space, and `cluster status --json` called a lagging coordinator following.
 - A power cut could lose the name of a new file in a coordinator's data, which made that disk damaged.
 - In a sweep, a failure that could not be confirmed could pass on a later try, and one with too many named checks became `inconclusive`.

@@ -10,6 +10,8 @@ use crate::seal::memory::layout;
 
 /// They are joined after so many turns, and then whenever the number has grown fourfold.
 const FIRST_JOIN: u64 = 1 << 12;
+/// The world joins only so much of each heap. Where the pages are small, joining copies them, and no limit counts that.
+const HEAP_BYTES_MAX: usize = 32 << 20;
 
 pub(super) struct HugePages {
     /// What this process had in use at the fork.
@@ -22,7 +24,9 @@ impl HugePages {
     /// For the world, which has just forked.
     pub(super) fn of_world() -> Self {
         let heaps = [(layout::SIMULATORS_HEAP, Heap::SIMULATOR), (layout::CHECKS_HEAP, Heap::CHECKS)];
-        Self::of(heaps.map(|([_, reserve], heap)| reserve.start..heap.reserve().start))
+        Self::of(heaps.map(|([_, reserve], heap)| {
+            reserve.start..heap.reserve().start.min(reserve.start + HEAP_BYTES_MAX)
+        }))
     }
 
     /// For a shard that runs these nodes. It leaves the world's heaps alone, since joining small pages copies them.

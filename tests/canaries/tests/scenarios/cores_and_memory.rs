@@ -85,9 +85,9 @@ fn huge_mebibytes(pid: &str) -> Option<u64> {
     Some(line.trim().strip_suffix(" kB")?.parse::<u64>().ok()? >> 10)
 }
 
-/// Without huge pages, whatever a shard has in them is a copy.
+/// Without huge pages, whatever an attempt has in them is a copy.
 #[test]
-fn a_shard_does_not_copy_the_heap_of_the_checks() {
+fn no_process_copies_the_heap_of_the_checks() {
     withhold_huge_pages();
     let (mut runner, server) = runner_and_server(3, |_| {});
     let settings = [("each", "20"), ("archive", "100"), ("duration", "10s")];
@@ -96,12 +96,13 @@ fn a_shard_does_not_copy_the_heap_of_the_checks() {
     std::thread::scope(|scope| {
         let executing = scope.spawn(|| ended = Some(end(&mut runner, &attempt)));
         while !executing.is_finished() {
-            most = descendants(&server, 1).iter().filter_map(|it| huge_mebibytes(it)).fold(most, u64::max);
+            let processes = [0, 1].map(|depth| descendants(&server, depth)).concat();
+            most = processes.iter().filter_map(|it| huge_mebibytes(it)).fold(most, u64::max);
         }
     });
     let (ending, usage) = ended.unwrap();
     assert!(ending.is_ok() && usage.shards == 2);
     let is_withheld = std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")
         .is_ok_and(|setting| !setting.contains("[always]"));
-    assert!(most < 100 || !is_withheld, "a shard has copied {most} MiB");
+    assert!(most < 100 || !is_withheld, "a process has copied {most} MiB");
 }

@@ -1,4 +1,4 @@
-# RA2. A slow plain node's timers fire in a random order after a sleep
+# OA2. A slow plain node's timers fire in a random order after a sleep
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# RA4. A narrow link's queue outlasts the longest fault
+# OA4. A narrow link's queue outlasts the longest fault
 
 Status: fixed
 

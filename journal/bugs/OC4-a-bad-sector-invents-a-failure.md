@@ -1,4 +1,4 @@
-# RC4. A bad sector on one worker invents a failed check
+# OC4. A bad sector on one worker invents a failed check
 
 Status: fixed
 

@@ -38,6 +38,7 @@ fn canary(run: u64, case: &str) -> Lease {
     canary.parameters.insert("case".into(), case.into());
     Lease {
         against: None,
+        is_twins_last_try: false,
         job: job(run),
         build: CANARIES.manifest().digest,
         build_file: Digest::of(b"the pack"),
@@ -148,6 +149,7 @@ impl Fleet {
                     connection,
                     held: join.held,
                     port: join.port,
+                    memory: join.memory,
                     reports: Vec::new(),
                     alarms: Vec::new(),
                     saves_alarms: false,
@@ -201,6 +203,7 @@ struct Leader {
     held: Vec<Job>,
     /// Where it serves builds.
     port: u16,
+    memory: u64,
     reports: Vec<JobReport>,
     alarms: Vec<Alarm>,
     /// Whether it confirms each alarm as it comes.
@@ -371,8 +374,34 @@ async fn an_early_audit_tells_its_log_before_it_repeats_the_run_without_sharing(
     let mut leader = fleet.elect().await;
     let early = Lease { job: Job::audit(SweepId(1), 0), proves: true, ..canary(0, "map-order") };
     let trace = passed(leader.have_done(early).await);
-    let told = Vec::from_iter(leader.alarms.iter().map(|alarm| (alarm.is_pass, alarm.seen.log_hash)));
+    let told = Vec::from_iter(leader.alarms.iter().map(|alarm| (alarm.is_note, alarm.seen.log_hash)));
     assert_eq!(told, [(true, trace.log().unwrap().hash)]);
+}
+
+#[tokio::test]
+async fn an_early_audit_that_fails_raises_the_alarm_and_shrinks_nothing() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    let result = leader.have_done(Lease { job: Job::audit(SweepId(1), 0), ..canary(0, "abort") }).await;
+    assert!(matches!(result, JobResult::Later(_)), "{result:?}");
+    assert!(leader.alarms[0].seen.check.is_some() && !leader.alarms[0].is_note);
+}
+
+fn with_twin(lease: Lease) -> Lease {
+    Lease { against: Some((lease.build, lease.build_file)), ..lease }
+}
+
+#[tokio::test]
+async fn a_verdict_is_noted_before_its_twin_whose_cost_is_reported() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    for (run, case) in (0..).zip(["map-order", "abort"]) {
+        let result = leader.have_done(with_twin(canary(run, case))).await;
+        let JobResult::Verdict { verdict, twin_usage, .. } = result else { panic!("{result:?}") };
+        let note = leader.alarms.pop().unwrap();
+        assert_eq!(Some(Alarm { id: note.id, ..Alarm::of_verdict(job(run), &verdict).unwrap() }), Some(note));
+        assert!(twin_usage.cpu >= verdict.twin.unwrap().cpu() && twin_usage.peak_memory > 0);
+    }
 }
 
 #[tokio::test]
@@ -505,12 +534,11 @@ async fn a_last_good_build_that_does_not_start_costs_a_download_and_spoils_no_tw
     for build in fs::read_dir(fleet.cache()).unwrap() {
         fs::set_permissions(build.unwrap().path(), fs::Permissions::from_mode(0o444)).unwrap();
     }
-    let lease = canary(1, "map-order");
-    let lease = Lease { against: Some((lease.build, lease.build_file)), ..lease };
+    let lease = with_twin(canary(1, "map-order"));
 
     let (reason, uses_try) = unfinished(leader.have_done(lease.clone()).await);
 
-    assert!(!uses_try, "{reason}");
+    assert!(!uses_try && leader.alarms[0].is_note, "{reason}");
     let JobResult::Verdict { verdict, .. } = leader.have_done(lease).await else { panic!("no verdict") };
     assert!(matches!(verdict.twin, Some(seedbed_format::Twin::Compared(_))), "{:?}", verdict.twin);
 }
@@ -529,6 +557,31 @@ async fn a_worker_passes_no_build_to_one_whose_key_is_revoked() {
     passed(leader.have_done(canary(0, "map-order")).await);
 
     assert!(matches!(leaked.connect_worker(address).await, Err(WireError::Revoked(_))));
+}
+
+#[tokio::test]
+async fn a_worker_plans_within_the_limit_of_its_own_cgroup() {
+    let cgroups = fs::read_to_string("/proc/self/cgroup").unwrap();
+    let own = |controller| cgroups.lines().find_map(|line| Some(line.split_once(controller)?.1));
+    let first = own(":memory:").map(|own| format!("/sys/fs/cgroup/memory{own}/memory.limit_in_bytes"));
+    let limit = first.or(own("0::").map(|own| format!("/sys/fs/cgroup{own}/memory.max"))).unwrap_or_default();
+    let mut fleet = Fleet::new();
+    fleet.worker.kill().await.unwrap();
+    fs::write(fleet.directory.path().join("limit"), format!("{}\n", 1 << 30)).unwrap();
+    // The limit is a file that only this process sees.
+    let limited = || {
+        let mut command = Command::new("unshare");
+        command.args(["--mount", "sh", "-c", r#"mount --bind limit "$0" && exec "$@""#, &limit]);
+        command.current_dir(&fleet.directory).env("SEEDBED_LOG", "off").kill_on_drop(true);
+        command
+    };
+    if !limited().arg("true").output().await.is_ok_and(|it| it.status.success()) {
+        return eprintln!("left out, since this process has no cgroup or may not mount");
+    }
+
+    let _worker = limited().args([env!("CARGO_BIN_EXE_seedbed"), "worker", "worker.toml"]).spawn().unwrap();
+
+    assert!(fleet.elect().await.memory <= 768 << 20);
 }
 
 #[tokio::test]

@@ -241,8 +241,8 @@ impl LocalCluster {
         }
     }
 
-    /// Completes, with the reason, once the cluster has long been unable to work. That is so if it has no leader, or
-    /// if every worker is benched.
+    /// Completes, with the reason, once the cluster has long been unable to work. That is so if it has no leader, if
+    /// every worker is benched, or if it cannot save their results.
     pub fn stalled(&self) -> impl Future<Output = anyhow::Error> + use<> {
         let (endpoint, root) = (self.for_status.clone(), self.root.clone());
         let logs = Vec::from_iter(self.processes.iter().map(|process| process.log.clone()));
@@ -250,7 +250,7 @@ impl LocalCluster {
             let works = || async {
                 let statuses = client::status(&endpoint).await;
                 let mut loads = statuses.iter().filter_map(|(_, status)| status.as_ref().ok()?.load);
-                loads.any(|load| load.workers > load.workers_benched)
+                loads.any(|load| load.workers > load.workers_benched && !load.cannot_save)
             };
             until_stalled(works).await;
             let free = rustix::fs::statvfs(&root).map_or(0, |disk| disk.f_bavail * disk.f_frsize);

@@ -3,8 +3,9 @@
 //! A failure is raised when the build sends it, and not when its attempt ends, since the attempt may never end.
 
 use seedbed_format::protocol::SentFailure;
-use seedbed_format::{Digest, Strategy, Trace, Until, Verdict};
+use seedbed_format::{Digest, Run, Strategy, Trace, Until, Verdict};
 
+use crate::error::Error;
 use crate::tries::{FailureAlarm, LaterFailure};
 use crate::unshrunk::Failing;
 
@@ -17,11 +18,23 @@ pub(crate) struct Alarms<'a> {
     first: Option<FailureAlarm>,
     /// The distinct failures so far.
     raised: Vec<LaterFailure>,
+    /// Whether the try leaves its failures unconfirmed.
+    ends_the_try: bool,
 }
 
 impl<'a> Alarms<'a> {
     pub fn new(raise: &'a mut dyn FnMut(&FailureAlarm, Vec<LaterFailure>)) -> Self {
-        Self { raise, on_unshrunk: None, first: None, raised: Vec::new() }
+        Self { raise, on_unshrunk: None, first: None, raised: Vec::new(), ends_the_try: false }
+    }
+
+    pub fn ending_the_try(self) -> Self {
+        Self { ends_the_try: true, ..self }
+    }
+
+    /// Checks that the try is to replay and shrink the failures of `run`.
+    pub fn check_goes_on(&self, run: &Run) -> Result<(), Error> {
+        let last_word = self.first.clone().filter(|_| self.ends_the_try);
+        last_word.map_or(Ok(()), |alarm| Err(Error::Unconfirmed(run.seed, alarm)))
     }
 
     pub fn with_unshrunk(self, on_unshrunk: Option<&'a dyn Fn(Failing)>) -> Self {

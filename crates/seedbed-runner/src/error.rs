@@ -19,7 +19,7 @@ pub enum Error {
     /// A stored failure did not happen on another build, but that does not show that the build lacks its bug.
     #[error("the failure's schedule shows nothing: {0}")]
     Undecided(Staleness),
-    /// The run with this seed cannot pass, and [`Jobs::stop_at_alarm`](crate::Jobs::stop_at_alarm) left it at that.
+    /// The run with this seed cannot pass, and was left at that, as by [`Jobs::stop_at_alarm`](crate::Jobs::stop_at_alarm).
     #[error("in seed {0}, {1}; the run was neither replayed nor shrunk")]
     Unconfirmed(u64, FailureAlarm),
     /// [`Cancel::cancel`](crate::Cancel::cancel) was called.

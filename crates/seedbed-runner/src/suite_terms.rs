@@ -13,7 +13,7 @@ use crate::error::Error;
 use crate::judge::JudgedRun;
 use crate::options::Options;
 use crate::runner::Runner;
-use crate::tries::{FailureAlarm, Tries};
+use crate::tries::Tries;
 
 /// Whether `run` is among the `per_thousand` of a plan that are audited. Another `salt` chooses others.
 pub fn is_in_audit_sample(run: u64, salt: u64, per_thousand: u16) -> bool {
@@ -127,9 +127,7 @@ impl Runner {
                 }
                 // A match does not make up for a try that saw something else.
                 Ok(None) if has_differed => break Finding::Mismatch(None),
-                Ok(None) if tries.reasons.iter().any(|it| FailureAlarm::is_named_in(it)) => {
-                    break Finding::Abandoned;
-                }
+                Ok(None) if tries.admit(trace.outcome()).is_err() => break Finding::Abandoned,
                 Ok(None) => break Finding::Match,
                 Err(Error::Unfinished(why)) => tries.reasons.push(why.into()),
                 Err(error) => return Err(error),

@@ -27,9 +27,13 @@ impl FailureAlarm {
     pub fn is_named_in(reason: &str) -> bool {
         reason.split_once("the check `").is_some_and(|(_, rest)| rest.contains("` failed"))
             || reason.contains(DIFFERED)
-            || reason.contains(SHARING_SHOWS)
-            || reason.contains(WRONG_SHARED_RESULT)
+            || blames_sharing(reason)
     }
+}
+
+/// Whether work that did not finish, for this reason, had found that sharing gave a wrong result or changed the log.
+pub fn blames_sharing(reason: &str) -> bool {
+    reason.contains(WRONG_SHARED_RESULT) || reason.contains(SHARING_SHOWS)
 }
 
 /// Early notice of a failure behind a run's first, of the log behind its only one, or of a failure in another attempt of its search.
@@ -128,19 +132,22 @@ impl Tries {
         self.reasons.len() >= TRIES as usize
     }
 
-    /// Checks that a later try's outcome may be the run's verdict. A pass may not after an alarm or a wrong shared
-    /// result, since it would hide what was found. That try counts as unfinished, for the reason returned.
+    /// Checks that a later try may stand, as a verdict with this outcome or as a repeat or an audit that matches one.
+    ///
+    /// A pass may not after an alarm, since it would hide what was found. Once sharing is at fault, nor may a failure, which a
+    /// list could make green: shards compare other samples in each try, so the next need not find the fault again.
     pub fn admit(&self, outcome: RunOutcome) -> Result<(), String> {
-        match &self.alarm {
-            Some(alarm) if outcome == RunOutcome::Pass => {
-                Err(format!("it passed, but in an earlier try {alarm}, so the run is not deterministic"))
+        let rules_out = match (outcome, &self.alarm) {
+            (RunOutcome::Pass, Some(alarm)) => {
+                return Err(format!(
+                    "it passed, but in an earlier try {alarm}, so the run is not deterministic"
+                ));
             }
-            // Shards compare other samples in each try.
-            _ => match self.reasons.iter().find(|reason| reason.contains(WRONG_SHARED_RESULT)) {
-                Some(reason) if outcome == RunOutcome::Pass => Err(reason.clone()),
-                _ => Ok(()),
-            },
-        }
+            (RunOutcome::Pass, None) => FailureAlarm::is_named_in,
+            (RunOutcome::Fail, _) => blames_sharing,
+            (RunOutcome::Diverged | RunOutcome::Inconclusive, _) => return Ok(()),
+        };
+        self.reasons.iter().find(|reason| rules_out(reason)).cloned().map_or(Ok(()), Err)
     }
 
     /// Like [`admit`](Self::admit), given the alarm that the later try `raised` itself. Another failure than the first
@@ -203,11 +210,12 @@ mod tests {
     }
 
     #[test]
-    fn no_pass_follows_a_wrong_shared_result() {
+    fn nothing_that_may_be_green_follows_a_wrong_shared_result() {
         let reason = format!("{WRONG_SHARED_RESULT} `square` itself does not");
         let tries = Tries::new(vec!["it hung".into(), reason.clone()], None);
-        assert_eq!(tries.admit(RunOutcome::Pass), Err(reason));
-        assert_eq!(tries.admit(RunOutcome::Fail), Ok(()));
+        assert_eq!(tries.admit(RunOutcome::Pass), Err(reason.clone()));
+        assert_eq!(tries.admit(RunOutcome::Fail), Err(reason));
+        assert_eq!(tries.admit(RunOutcome::Diverged), Ok(()));
     }
 
     #[test]

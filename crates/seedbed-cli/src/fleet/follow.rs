@@ -148,14 +148,16 @@ impl<'a> Following<'a> {
             Trust::Any => true,
         };
         // An upgrade or a restore leaves no submitter. The build may well be this key's, and starts in a sandbox.
-        let trusting = self.files.as_ref().filter(|_| is_trusted || sweep.spec.submitter.is_none());
+        let may_execute = is_trusted || sweep.spec.submitter.is_none();
+        let trusting = self.files.as_ref().filter(|_| may_execute);
         let cores = std::thread::available_parallelism()?;
         let mut polisher = trusting.map(|files| Polisher::new(files.folder, sweep.spec.build, cores));
         let mut explainer = trusting.map(|files| Explainer::new(files.folder, cores));
         let limits = highest_limits(&sweep.spec);
-        let mut changes = twins::examples(client, &sweep.spec, self.files.as_ref(), is_trusted, limits).await;
+        let mut changes =
+            twins::examples(client, &sweep.spec, self.files.as_ref(), may_execute, is_trusted, limits).await;
         let (mut follower, plan) = (Follower::new(self.id, until), Arc::new(plan));
-        let [mut had_workers_at, mut had_memory_at] = [Some(Instant::now()); 2];
+        let [mut had_workers_at, mut had_memory_at, mut could_save_at] = [Some(Instant::now()); 3];
         while let Some(update) = keeping_reports(reporter, follower.next(client)).await? {
             let update = &*self.last.insert(update);
             self.uncounted.send_replace(Some(plan.clone()));
@@ -194,6 +196,11 @@ impl<'a> Following<'a> {
                     0 => "waiting: the cluster has no workers; start one with `seedbed worker`",
                     _ => "waiting: every worker keeps failing and is benched; their logs say why",
                 });
+            }
+            if !update.load.cannot_save {
+                could_save_at = Some(Instant::now());
+            } else if could_save_at.take_if(|time| time.elapsed() > IDLE_WARNING_DELAY).is_some() {
+                reporter.say("waiting: the coordinators cannot save results; their disks may have no room");
             }
             match TooLittleMemory::check(&sweep.spec, update.load.memory_max) {
                 Ok(()) => had_memory_at = Some(Instant::now()),

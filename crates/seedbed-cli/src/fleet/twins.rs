@@ -11,26 +11,28 @@ use super::files::Files;
 use crate::out::OutFolder;
 use crate::twin::Examples;
 
-/// What finds the examples of the sweep with `spec`, if it has twins. Only a build that `is_trusted` is executed.
+/// What finds the examples of the sweep with `spec`, if it has twins. Its builds are executed only if that `is_allowed`, and
+/// in a sandbox unless it `is_trusted`.
 pub async fn examples<'a>(
     client: &mut Client,
     spec: &SweepSpec,
     files: Option<&Files<'a>>,
+    is_allowed: bool,
     is_trusted: bool,
     limits: RaisedLimits,
 ) -> Option<Examples<'a>> {
     let old = spec.against.as_deref()?;
     let builds = match files {
         None => Err("`seedbed wait` makes one, and `verdicts` executes no build".into()),
-        Some(_) if !is_trusted => {
+        Some(_) if !is_allowed => {
             Err("another key submitted the builds, so only `--trust-build` executes them".into())
         }
         Some(&Files { folder, local_build, .. }) => {
             let of_old = SweepSpec { build: old.against.build, build_file: old.build_file, ..spec.clone() };
             let both = async {
                 anyhow::Ok([
-                    kept(client, &of_old, folder, None).await?,
-                    kept(client, spec, folder, local_build).await?,
+                    kept(client, &of_old, folder, None, is_trusted).await?,
+                    kept(client, spec, folder, local_build, is_trusted).await?,
                 ])
             };
             both.await.map(|builds| (folder, builds)).map_err(|error| format!("{error:#}"))
@@ -51,10 +53,11 @@ async fn kept(
     spec: &SweepSpec,
     folder: &OutFolder,
     local: Option<&Build>,
+    is_trusted: bool,
 ) -> anyhow::Result<Build> {
     folder.will_keep(spec.build)?;
     if local.is_none_or(|build| build.digest() != spec.build || build.keep_in(folder.path()).is_err()) {
-        keep_build(client, spec, folder.path(), true).await?;
+        keep_build(client, spec, folder.path(), is_trusted).await?;
     }
     Build::kept_in(folder.path(), spec.build)?.context("its build could not be kept")
 }

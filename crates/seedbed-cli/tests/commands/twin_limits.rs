@@ -22,6 +22,8 @@ const DIES_IF_WATCHED: u8 = 8;
 const NOTICES_A_WATCHER: u8 = 16;
 /// It labels its datagram otherwise.
 const RELABELS: u8 = 32;
+/// It computes until its time is up if anyone asks for its log.
+const STALLS_IF_WATCHED: u8 = 64;
 
 /// How many rounds it has, and how many numbers it publishes in the first.
 struct Drummer(u64, u32);
@@ -67,6 +69,9 @@ impl seedbed::Wording<Drummer> for Watcher {
     fn event_text(&self, (): &()) -> String {
         if has(DIES_IF_WATCHED) {
             std::process::abort();
+        }
+        while has(STALLS_IF_WATCHED) {
+            std::hint::spin_loop();
         }
         self.0.set(true);
         "Done".into()
@@ -118,6 +123,16 @@ fn many_drawn_numbers_need_no_entry_and_no_entry_accepts_a_full_list() {
 fn a_twin_that_is_killed_is_not_green() {
     let said = run(&project_with(ENDS_LOUDLY | DIES_IF_WATCHED), "").exits(106).says("could not be compared");
     assert_eq!(said.last("summary")["pass"], 1);
+}
+
+#[test]
+fn a_sweep_gives_a_twin_that_is_interrupted_three_leases_and_then_saves_its_verdict() {
+    let project = project_with(ENDS_LOUDLY | STALLS_IF_WATCHED);
+    fs::write(project.path("suite.toml"), "[[runs]]\nscenario = 'drummer'\nseeds = 1").unwrap();
+    let said = project
+        .sh("seedbed sweep suite.toml --build edited --against build --audit 0 --wall-limit 300ms --json");
+    let summary = said.exits(106).says("could not be compared").last("summary");
+    assert!(summary["pass"] == 1 && summary["inconclusive_attempts"].as_u64() >= Some(2), "{summary}");
 }
 
 #[test]

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::fixture::{Project, Said};
+use crate::sweep::Fleet;
 
 kinds! { Ping, Pong, Hello }
 
@@ -318,4 +319,24 @@ fn many_nights_give_each_group_its_first_night_its_rate_and_whether_it_came_back
     assert_eq!((runs(2), back["rate"].as_f64().unwrap()), (0.0, (runs(1) + runs(3)) / 60.0));
     assert_eq!([&earlier["status"], &earlier["first_night"]], ["earlier", "night1"]);
     project.sh("seedbed compare night1").exits(2);
+}
+
+#[test]
+fn a_restored_sweep_tries_its_twins_builds_in_a_sandbox() {
+    let old = Fleet::start(1);
+    edit(&old.project, INSISTS | TRUSTS_STRAYS);
+    let runs = "[[runs]]\nscenario = 'pings'\nseeds = 60\n[[runs]]\nscenario = 'pings'\nseeds = 9\nset = { forbid = 'strays' }\n";
+    fs::write(old.project.path("suite.toml"), runs).unwrap();
+    let id =
+        old.seedbed("sweep suite.toml --build edited --against build --detach").last("submitted")["sweep"]
+            .clone();
+    old.seedbed(&format!("wait {id}")).exits(100);
+    old.project.sh("seedbed cluster backup backup --cluster cluster/client.toml").exits(0);
+    let new = Fleet::restored(&old.project.path("backup"));
+
+    let said = new.seedbed(&format!("wait {id} --out out")).exits(100);
+
+    assert_eq!(said.last("group")["in_old_build"], false);
+    assert!(said.last("change")["artifact"].is_string(), "{said:?}");
+    assert_eq!(new.project.sh("find out -name '*.trusted'").stdout, "");
 }

@@ -151,3 +151,20 @@ async fn on_a_low_disk_files_are_refused_and_hold_up_no_other_result() {
     let (saved, refused) = (Ok(CommandEffect::New), Err(Refusal::NoRoom { free_bytes: 100 << 20 }));
     assert_eq!(answers, [saved.clone(), refused.clone(), saved, refused]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_a_full_disk_the_verdict_of_a_sweep_that_has_ended_does_not_wait() {
+    use crate::ledger::tests::cluster::{Cluster, soon};
+    use crate::ledger::tests::{LOW_DISKS, SWEEP, pass};
+
+    let cluster = Cluster::new(1).await;
+    LOW_DISKS.lock().unwrap().insert(cluster.data(1), 1 << 20);
+    for ending in [Command::Cancel(SWEEP), Command::Delete(SWEEP)] {
+        cluster.ledger(1).write(vec![ending]).await.unwrap();
+
+        let written = write(cluster.ledger(1), Retries::default(), vec![(Ticket::default(), pass(0))]);
+
+        let (_, answer) = soon("the answer", written).await.next().unwrap();
+        assert!(matches!(answer, Err(Refusal::Ended(_) | Refusal::Deleted(_))), "{answer:?}");
+    }
+}

@@ -140,6 +140,8 @@ pub struct Backlog {
     progress: HashMap<Job, JobProgress>,
     /// The early audits whose results wait for their runs' verdicts. These are never leased.
     pub(super) parked: HashSet<Job>,
+    /// The runs that are known to fail or diverge, though no holder may have said so. They get no early audit.
+    pub(super) failing: HashSet<u64>,
     /// The jobs of which an attempt has been stopped to make way for another sweep. No second one ever is.
     pub(super) stopped: BTreeSet<Job>,
     /// The share of the fleet that its leases take up; see [`super::holder::HeldLease::weight`].
@@ -211,6 +213,7 @@ impl Backlog {
             is_queue_overdue: false,
             progress: HashMap::new(),
             parked: HashSet::new(),
+            failing: HashSet::new(),
             stopped: BTreeSet::new(),
             weight: Duration::ZERO,
             leases: 0,
@@ -332,7 +335,7 @@ impl Backlog {
 
     /// Records that a job needs a result.
     pub(super) fn begin(&mut self, job: Job) -> Option<&mut JobProgress> {
-        let class = self.class(job.run)?;
+        let class = self.class(job.run).map(|class| if job.is_audit() { class.alone() } else { class })?;
         let queued_at = self.time_short_of_workers;
         Some(self.progress.entry(job).or_insert_with(|| JobProgress {
             class,
@@ -348,7 +351,8 @@ impl Backlog {
         let is_untouched = || self.untouched.get(run as usize) == Some(&true);
         (self.is_audited)(run)
             && self.progress(audit).is_none()
-            && self.progress(job).map_or_else(is_untouched, |progress| progress.alarmed.is_empty())
+            && !self.failing.contains(&run)
+            && (self.progress(job).is_some() || is_untouched())
     }
 
     /// Queues a run's audit, preferably for another machine than `author`'s. An early audit that has begun

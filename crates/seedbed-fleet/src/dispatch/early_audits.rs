@@ -14,7 +14,7 @@ use super::holder::HeldLease;
 use super::location::{WorkerKey, WorkerLocation};
 use crate::protocol::work::Job;
 
-/// A shorter run's audit can wait. Should the run fail, that saves shrinking it twice.
+/// A shorter run's audit can wait. Should the run fail, that saves executing it twice.
 const AUDIT_EARLY_AFTER: Duration = Duration::from_secs(1);
 
 impl Dispatcher {

@@ -459,7 +459,7 @@ impl LeaseHolder {
 
     /// Whether it may ever try an attempt of this cost. A mere estimate may be wrong.
     pub(super) fn may_try(&self, cost: Cost) -> bool {
-        !cost.is_set_aside || cost.memory <= self.memory
+        cost.memory_min <= self.memory
     }
 
     /// Whether the cores of an attempt of this cost fit beside those of its other long runs. One that needs more than it has runs alone.

@@ -159,7 +159,7 @@ impl World {
             }
             WorkerEvent::Alarm(id, seen) => {
                 if let Some(&Attempt { job, .. }) = process.attempts.get(&id) {
-                    let alarm = Alarm { id, job, seen, later: Vec::new(), is_pass: false };
+                    let alarm = Alarm { id, job, seen, later: Vec::new(), is_note: false, continued: None };
                     process.worker.handle_alarm(alarm.clone());
                     self.hosts[index].alarms.insert(id, alarm);
                 }

@@ -190,6 +190,10 @@ impl World {
             .then(|| FailureAlarm { check: Some("a check".into()), log_hash });
         let result = match &lease.audited {
             _ if dies => JobResult::unfinished("the run died", true),
+            // An early audit that has failed gives up. It has a verdict only if it diverges, for which the other runs stand.
+            None if fails && lease.job.is_audit() && lease.job.run.is_multiple_of(2) => {
+                JobResult::Later(Default::default())
+            }
             // In every second run, a failure looks like a known one.
             None if fails && lease.may_wait && lease.job.run.is_multiple_of(2) => {
                 self.reach("a run was handed back");

@@ -231,7 +231,7 @@ pub enum Refusal {
     WrongContents(Digest),
     #[error("{what} is larger than the limit of {limit} bytes")]
     TooLarge { what: String, limit: u64 },
-    #[error("run {0} cannot pass, because an earlier attempt failed or diverged")]
+    #[error("run {0} cannot pass, because an earlier attempt failed, diverged or found a fault of sharing")]
     PassAfterAlarm(u64),
     #[error(
         "a coordinator's disk has only {} MiB free, and sweeps are not deleted early to make room; delete some sweeps, \

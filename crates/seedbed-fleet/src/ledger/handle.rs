@@ -18,7 +18,7 @@ use super::incarnation::Incarnation;
 use super::machine::view::{LedgerView, QueryError};
 use super::raft::Raft;
 use super::raft::timing::{ELECTION_MS_MAX, stretched};
-use super::record::Position;
+use super::record::{Position, Sweep, SweepState};
 use super::replica::{LedgerError, Replica, propose, while_leading};
 use super::roster::Roster;
 use super::serve;
@@ -199,7 +199,12 @@ impl Ledger {
         for command in commands {
             let fits = match *command {
                 Command::PutChunk { .. } => space.has_room_for_files(),
-                Command::Save { .. } => space.has_room_for_verdicts(),
+                // One that the ledger will only refuse or compare needs no room.
+                Command::Save { sweep, .. } => {
+                    let is_open = |sweep: Sweep| sweep.state == SweepState::Open;
+                    space.has_room_for_verdicts()
+                        || !self.read_local(move |view| Ok(view.sweep(sweep).is_ok_and(is_open))).await?
+                }
                 Command::Submit { sweep, .. } => {
                     self.read_local(move |view| Ok(view.sweep(sweep).is_ok())).await?
                 }

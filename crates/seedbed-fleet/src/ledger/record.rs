@@ -355,6 +355,12 @@ pub struct UnfinishedAttempt {
     /// The processor time that it took, if its worker lived to say.
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub cpu: Duration,
+    /// Whether only the run's twin did not finish. That has tries of its own, which the leader counts.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub of_twin: bool,
+    /// Whether it [found a fault of sharing](seedbed_runner::blames_sharing), after which its run cannot be green.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub blames_sharing: bool,
 }
 
 /// The jobs that a worker has started, for a later leader to list if that worker never comes back.

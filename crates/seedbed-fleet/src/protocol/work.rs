@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::early::EarlyFile;
 use crate::builds::{BuildSource, Glibc, Manifest};
-use crate::ledger::record::{AuditFinding, SweepId};
+use crate::ledger::record::{AuditFinding, SweepId, is_repeatable};
 use crate::wire::{KeyId, encoded_size};
 
 /// The largest trace or artifact that a worker may report.
@@ -178,15 +178,31 @@ pub struct Alarm {
     /// The failures that it saw behind the first.
     #[serde(default)]
     pub later: Vec<LaterFailure>,
-    /// Whether an early audit has only passed, with the hash that is in `seen`. That may contradict the run's verdict too.
+    /// Whether it only tells of a result whose report is far off, and may never come. That may contradict the run's verdict too.
+    /// It is a pass unless `seen` names a check.
+    #[serde(default, rename = "is_pass")]
+    pub is_note: bool,
+    /// For a note, as in a verdict.
     #[serde(default)]
-    pub is_pass: bool,
+    pub continued: Option<Digest>,
 }
 
 impl Alarm {
     /// A new alarm, with no failures behind the first.
     pub fn new(job: Job, seen: FailureAlarm) -> Alarm {
-        Alarm { id: fastrand::u64(..), job, seen, later: Vec::new(), is_pass: false }
+        Alarm { id: fastrand::u64(..), job, seen, later: Vec::new(), is_note: false, continued: None }
+    }
+
+    /// The note of a pass with this hash.
+    pub fn of_pass(job: Job, log_hash: Digest) -> Alarm {
+        Alarm { is_note: true, ..Alarm::new(job, FailureAlarm { check: None, log_hash }) }
+    }
+
+    /// The note of a verdict, if that is a pass or a failure.
+    pub fn of_verdict(job: Job, verdict: &Verdict) -> Option<Alarm> {
+        let log_hash = verdict.log_hash.filter(|_| is_repeatable(verdict.outcome))?;
+        let seen = FailureAlarm { check: verdict.failure().map(|it| it.check.clone()), log_hash };
+        Some(Alarm { is_note: true, continued: verdict.continued, ..Alarm::new(job, seen) })
     }
 
     /// Cuts what the build has given it, so that it fits a message.
@@ -283,6 +299,9 @@ pub enum JobResult {
         verdict: Box<Verdict>,
         /// The trace or artifact that its checksum names, of at most [`TRACE_BYTES_MAX`].
         trace: Bytes,
+        /// What its twin took, whether or not that could be compared.
+        #[serde(default, skip_serializing_if = "is_nothing")]
+        twin_usage: Usage,
     },
     /// An audit ended without a mismatch, after this much processor time.
     Audited(AuditFinding, Duration),
@@ -299,6 +318,9 @@ pub enum JobResult {
         /// What it took until then.
         #[serde(default)]
         usage: Usage,
+        /// Whether only the run's twin did not end. The try is then one of the twin's own.
+        #[serde(default)]
+        of_twin: bool,
     },
     /// The build ended before it greeted the worker. Either may be at fault, and only the leader can tell which.
     NotStarted {
@@ -308,14 +330,23 @@ pub enum JobResult {
         reason: String,
     },
     /// A run that [may wait](Lease::may_wait) has failed only in ways that look known, after using this much. Its alarms have
-    /// been raised, and it is to be leased again later.
+    /// been raised, and it is to be leased again later. So is an early audit whose run has failed in any way.
     Later(Usage),
+}
+
+fn is_nothing(usage: &Usage) -> bool {
+    *usage == Usage::default()
 }
 
 impl JobResult {
     /// The result of a new attempt that has ended.
     pub fn verdict(verdict: Verdict, trace: impl Into<Bytes>) -> JobResult {
-        JobResult::Verdict { id: fastrand::u64(..), verdict: verdict.into(), trace: trace.into() }
+        JobResult::Verdict {
+            id: fastrand::u64(..),
+            verdict: verdict.into(),
+            trace: trace.into(),
+            twin_usage: Usage::default(),
+        }
     }
 
     /// Why the job has no result, if it has none.
@@ -334,6 +365,18 @@ impl JobResult {
             reason: reason.to_string(),
             uses_try,
             usage: Usage::default(),
+            of_twin: false,
+        }
+    }
+
+    /// An attempt of which only the twin did not finish.
+    pub fn unfinished_twin(why: impl std::fmt::Display) -> JobResult {
+        JobResult::Unfinished {
+            id: fastrand::u64(..),
+            reason: format!("its twin: {why}"),
+            uses_try: true,
+            usage: Usage::default(),
+            of_twin: true,
         }
     }
 
@@ -345,9 +388,8 @@ impl JobResult {
     /// The processor time that the job took, if the result says.
     pub fn cpu(&self) -> Duration {
         match self {
-            JobResult::Verdict { verdict, .. } => {
-                let of_twin = verdict.twin.as_ref().map(Twin::cpu).unwrap_or_default();
-                verdict.cpu.saturating_add(verdict.shrink_cpu).saturating_add(of_twin)
+            JobResult::Verdict { verdict, twin_usage, .. } => {
+                verdict.cpu.saturating_add(verdict.shrink_cpu).saturating_add(twin_usage.cpu)
             }
             JobResult::Audited(_, cpu) | JobResult::Unfinished { usage: Usage { cpu, .. }, .. } => *cpu,
             JobResult::Later(usage) => usage.cpu,
@@ -355,15 +397,19 @@ impl JobResult {
         }
     }
 
-    /// Says what all of the job's attempts took.
+    /// Says what all of the job's attempts took, and apart from those what its twin did.
     #[must_use]
-    pub fn having_used(mut self, used: Usage) -> JobResult {
+    pub fn having_used(mut self, used: Usage, of_twin: Usage) -> JobResult {
         match &mut self {
-            JobResult::Unfinished { usage, .. } | JobResult::Later(usage) => *usage = used,
+            JobResult::Unfinished { usage, .. } | JobResult::Later(usage) => {
+                *usage = used;
+                usage.add(of_twin);
+            }
             JobResult::Audited(_, cpu) => *cpu = used.cpu,
             // An early audit goes on after it has its verdict.
-            JobResult::Verdict { verdict, .. } => {
-                verdict.shrink_cpu = verdict.shrink_cpu.max(used.cpu.saturating_sub(verdict.cpu))
+            JobResult::Verdict { verdict, twin_usage, .. } => {
+                verdict.shrink_cpu = verdict.shrink_cpu.max(used.cpu.saturating_sub(verdict.cpu));
+                *twin_usage = of_twin;
             }
             JobResult::Disputed(_) | JobResult::NotStarted { .. } => {}
         }
@@ -409,6 +455,9 @@ pub struct Lease {
     /// The same two for the last good build, if the run is to have a twin on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub against: Option<(Digest, Digest)>,
+    /// Whether a twin that does not finish is to be saved as not compared. Otherwise the job ends as unfinished.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_twins_last_try: bool,
     /// The run.
     pub run: Run,
     /// The wall time that one attempt may take. If it is `None`, the scenario's own limit or the default applies.

@@ -97,10 +97,10 @@ fn checksum(contents: &[u8]) -> String {
     format!("{:.16}", Digest::of(contents))
 }
 
-fn name_of(Alarm { id, job, seen, later, is_pass }: &Alarm, contents: &[u8]) -> String {
+fn name_of(Alarm { id, job, seen, later, is_note, .. }: &Alarm, contents: &[u8]) -> String {
     let what = match seen.check {
-        _ if *is_pass => "passed",
         Some(_) => "failed",
+        None if *is_note => "passed",
         None => "diverged",
     };
     // A name has no room for later failures, so no verdict may seem to agree with it.
@@ -123,7 +123,7 @@ fn read(path: &Path) -> Option<Alarm> {
             };
             Some(Alarm {
                 id: u64::from_str_radix(id, 16).ok()?,
-                is_pass: what == "passed",
+                is_note: what == "passed",
                 ..Alarm::new(job, seen)
             })
         }

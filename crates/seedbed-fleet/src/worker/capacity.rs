@@ -1,6 +1,6 @@
 //! How much a worker runs at once.
 
-use sysinfo::{MemoryRefreshKind, RefreshKind, System};
+use sysinfo::{MemoryRefreshKind, ProcessRefreshKind, ProcessesToUpdate, RefreshKind, System};
 
 /// A worker's share of its machine.
 #[derive(Clone, Copy, Debug)]
@@ -12,11 +12,19 @@ pub struct Capacity {
 }
 
 impl Capacity {
-    /// A slot for each core, and three quarters of the memory. A container's limits count.
+    /// A slot for each core, and three quarters of the memory. The limits of this process's cgroup count.
     pub fn of_this_machine() -> anyhow::Result<Self> {
-        let system =
+        let mut system =
             System::new_with_specifics(RefreshKind::nothing().with_memory(MemoryRefreshKind::everything()))?;
-        let memory = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
+        let own = sysinfo::Pid::from_u32(std::process::id());
+        system.refresh_processes_specifics(
+            ProcessesToUpdate::Some(&[own]),
+            false,
+            ProcessRefreshKind::nothing(),
+        );
+        // A container may show its cgroup only as the root.
+        let limits = [system.process(own).and_then(|own| own.cgroup_limits()), system.cgroup_limits()];
+        let memory = limits.iter().flatten().map(|it| it.total_memory).fold(system.total_memory(), u64::min);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self { slots: cores as u32, memory: memory / 4 * 3 })
     }

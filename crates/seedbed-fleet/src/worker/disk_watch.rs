@@ -35,7 +35,7 @@ impl Disk {
             return result;
         }
         JobResult::unfinished(format!("the worker's file system hung: {reason}"), false)
-            .having_used(Usage { cpu: result.cpu(), ..Usage::default() })
+            .having_used(Usage { cpu: result.cpu(), ..Usage::default() }, Usage::default())
     }
 
     fn look_up(&self) {

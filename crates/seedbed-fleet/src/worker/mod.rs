@@ -18,6 +18,7 @@ mod revocations;
 mod slot;
 #[cfg(test)]
 mod tests;
+mod twin;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -3,18 +3,20 @@
 //! Every task gets exactly one answer, whatever goes wrong. The build stays running between tasks, since
 //! starting it costs more than a short run.
 
+use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
+use seedbed_format::Trace;
 use seedbed_format::protocol::{ProtocolError, Usage};
-use seedbed_format::{RunOutcome, Trace, Twin};
 use seedbed_runner::{Cancel, Dispute, Error, Failing, FailureAlarm, Options, Runner, Triage, Tried};
 
 use super::disk_watch::Disk;
 use super::local_builds::ReadyBuild;
+use super::twin;
 use crate::builds::{Glibc, GlibcTooOld};
 use crate::protocol::early::EarlyFile;
 use crate::protocol::work::{Alarm, AuditStage, JobResult, Lease, TRACE_BYTES_MAX, add_twin, cut_to_fit};
@@ -103,42 +105,18 @@ impl Drop for Slot {
 struct Started {
     runner: Runner,
     executable: Arc<ReadyBuild>,
-    /// The last good build, once the runner has started that too.
+    /// The last good build, if the runner may have started that too.
     against: Option<Arc<ReadyBuild>>,
     cancel: Arc<Cancel>,
     limits: (Option<Duration>, u64),
 }
 
 impl Started {
-    fn new(
-        task @ SlotTask { lease, executable, cancel, .. }: &SlotTask,
-        options: &Options,
-    ) -> Result<Self, Error> {
-        let (runner, limits) =
-            (Runner::start(&executable.build, options_for(task, options))?, limits_of(lease));
+    fn new(SlotTask { lease, executable, cancel, .. }: &SlotTask, options: &Options) -> Result<Self, Error> {
+        let limits @ (wall_limit, memory_limit) = limits_of(lease);
+        let options = Options { wall_limit, memory_limit, cancel: Cancel::clone(cancel), ..options.clone() };
+        let runner = Runner::start(&executable.build, options)?;
         Ok(Self { runner, executable: executable.clone(), against: None, cancel: cancel.clone(), limits })
-    }
-
-    /// A twin's reason is saved for good, so it must not be this machine's fault. If that build does not start here, the
-    /// job ends as it would for the other build, and goes to another worker.
-    fn check_twin(
-        &mut self,
-        result: JobResult,
-        task: &SlotTask,
-        options: &Options,
-    ) -> Result<JobResult, Error> {
-        if let (JobResult::Verdict { verdict, .. }, Some(old)) = (&result, &task.against) {
-            self.against = Some(old.clone());
-            if matches!(verdict.twin, Some(Twin::NotCompared(_))) {
-                match Runner::start(&old.build, options_for(task, options)) {
-                    Err(Error::Protocol(path, error)) => {
-                        return Ok(not_started("the last good build", &path, error));
-                    }
-                    started => drop(started?),
-                }
-            }
-        }
-        Ok(result)
     }
 
     fn suits(&self, task: &SlotTask) -> bool {
@@ -154,11 +132,6 @@ fn limits_of(lease: &Lease) -> (Option<Duration>, u64) {
     (lease.wall_limit, lease.memory_limit)
 }
 
-fn options_for(task: &SlotTask, options: &Options) -> Options {
-    let (wall_limit, memory_limit) = limits_of(&task.lease);
-    Options { wall_limit, memory_limit, cancel: Cancel::clone(&task.cancel), ..options.clone() }
-}
-
 fn execute(
     kept: &mut Option<Started>,
     task: &SlotTask,
@@ -166,7 +139,8 @@ fn execute(
     tell: impl Fn(Notice),
 ) -> JobResult {
     let alarm = |alarm| tell(Notice::Alarm(alarm));
-    let mut usage = Usage::default();
+    let [mut usage, mut twin_usage] = [Usage::default(); 2];
+    let began = task.against.is_some().then(twin::own_time);
     let attempt = || {
         let mut started = match kept.take().filter(|started| started.suits(task)) {
             Some(started) => started,
@@ -182,8 +156,8 @@ fn execute(
             }
             None => run(runner, &task.lease, task.against.as_deref(), &tell),
         });
-        let result = result.and_then(|result| started.check_twin(result, task, options));
-        usage = started.runner.take_usage();
+        started.against = task.against.clone().or(started.against);
+        (usage, twin_usage) = (started.runner.take_usage(), started.runner.take_twin_usage());
         // A sweep of a build that is too old has every try refused, and must not start it for each.
         if result
             .as_ref()
@@ -208,11 +182,12 @@ fn execute(
         Ok(Err(error)) => JobResult::unfinished(error, false),
         Err(_) => JobResult::unfinished("the runner panicked; the worker's log has the message", true),
     };
-    result.having_used(usage)
+    twin_usage.cpu += began.map_or(Duration::ZERO, |began| twin::own_time().saturating_sub(began));
+    result.having_used(usage, twin_usage)
 }
 
 /// Blames this machine for a build that did not start, if it is certainly at fault.
-fn not_started(name: &str, build: &Path, error: ProtocolError) -> JobResult {
+pub(super) fn not_started(name: &str, build: &Path, error: ProtocolError) -> JobResult {
     if let Err(denied) = rustix::fs::access(build, rustix::fs::Access::EXEC_OK) {
         return JobResult::unfinished(
             format!("the worker cannot execute {}: {denied}", build.display()),
@@ -244,25 +219,29 @@ fn run(
     let on_unshrunk = &|failing: Failing| failing.unshrunk.into_iter().for_each(|trace| on_shrunk(*trace));
     let triage = Triage { may_wait: &|| lease.may_wait, on_unshrunk, on_shrunk };
     let raise = |seen: &FailureAlarm, later| alarm(Alarm { later, ..Alarm::new(lease.job, seen.clone()) });
-    let tell_pass = |log_hash| {
-        alarm(Alarm { is_pass: true, ..Alarm::new(lease.job, FailureAlarm { check: None, log_hash }) })
-    };
-    // An audit is made only for its log. That of a run is told apart from its verdict only if it gets none.
-    let mut untold = None;
-    let on_pass = |log_hash| if lease.job.is_audit() { tell_pass(log_hash) } else { untold = Some(log_hash) };
-    let tried =
-        runner.try_run_with_notices(&lease.run, raise, on_pass, (!lease.job.is_audit()).then_some(triage));
-    let mut judged = match tried.inspect_err(|_| untold.into_iter().for_each(tell_pass))? {
-        Tried::Judged(judged) => *judged,
-        Tried::Postponed(postponed) => return Ok(JobResult::Later(postponed.usage)),
+    let tell_pass = |log_hash| alarm(Alarm::of_pass(lease.job, log_hash));
+    let mut judged = if lease.job.is_audit() {
+        // An audit is made only for its log. A failure is audited once it has its verdict.
+        let judged = match runner.try_run_unless_it_fails(&lease.run, raise, tell_pass) {
+            Err(Error::Unconfirmed(..)) => return Ok(JobResult::Later(Usage::default())),
+            judged => judged?,
+        };
+        raising_any_difference(runner, lease, alarm, |runner| runner.check_unshared(judged))?
+    } else {
+        // The log of a run is told apart from its verdict only if that does not follow at once.
+        let mut untold = None;
+        let tried = runner.try_run_with_notices(&lease.run, raise, |hash| untold = Some(hash), Some(triage));
+        match tried.inspect_err(|_| untold.into_iter().for_each(tell_pass))? {
+            Tried::Judged(judged) => *judged,
+            Tried::Postponed(postponed) => return Ok(JobResult::Later(postponed.usage)),
+        }
     };
     judged.verdict.shrink_cpu += lease.earlier_cpu;
-    // A failure is audited again once it has its verdict.
-    if lease.job.is_audit() && judged.verdict.outcome == RunOutcome::Pass {
-        judged = raising_any_difference(runner, lease, alarm, |runner| runner.check_unshared(judged))?;
-    }
     if let Some(old) = old {
-        judged = raising_any_difference(runner, lease, alarm, |runner| runner.twin(&old.build, judged))?;
+        judged = match twin::give(runner, lease, &old.build, judged, alarm)? {
+            ControlFlow::Continue(judged) => judged,
+            ControlFlow::Break(unfinished) => return Ok(unfinished),
+        };
     }
     let twin = judged.verdict.twin.take();
     let (outcome, size) = (judged.verdict.outcome, seedbed_format::Trace::size_of(&judged.file));
@@ -291,7 +270,7 @@ fn audit(
 }
 
 /// Unlike a report, an alarm outlives this process and the cancellation of its job.
-fn raising_any_difference<T>(
+pub(super) fn raising_any_difference<T>(
     runner: &mut Runner,
     lease: &Lease,
     alarm: impl Fn(Alarm),

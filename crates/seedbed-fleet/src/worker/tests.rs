@@ -27,6 +27,7 @@ fn lease(run: u64, memory: u64) -> Lease {
         build: HERE,
         build_file: HERE,
         against: None,
+        is_twins_last_try: false,
         run: Series::new("scenario", Seeds::only(run)).run(run),
         wall_limit: Some(Duration::from_secs(1)),
         memory,

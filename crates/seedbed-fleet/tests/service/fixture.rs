@@ -318,5 +318,11 @@ fn ended(lease: &Lease, evidence: Evidence) -> JobResult {
 }
 
 pub fn unfinished(id: u64, uses_try: bool) -> JobResult {
-    JobResult::Unfinished { id, reason: format!("reason {id}"), uses_try, usage: Default::default() }
+    JobResult::Unfinished {
+        id,
+        reason: format!("reason {id}"),
+        uses_try,
+        usage: Default::default(),
+        of_twin: false,
+    }
 }

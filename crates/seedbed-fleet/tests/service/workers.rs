@@ -90,15 +90,17 @@ fn a_verdict_needs_a_trace_of_its_own_run_that_agrees_with_it() {
         let mut other_seed = lease.clone();
         other_seed.run.seed += 1;
         let other_build = Lease { build: Digest::of(b"other"), ..lease.clone() };
-        let JobResult::Verdict { id, verdict, trace } = passed(&lease, "log") else { unreachable!() };
+        let JobResult::Verdict { id, verdict, trace, twin_usage } = passed(&lease, "log") else {
+            unreachable!()
+        };
         let mut flipped = verdict.clone();
         flipped.outcome = RunOutcome::Fail;
 
         for forged in [
             passed(&other_seed, "log"),
             passed(&other_build, "log"),
-            JobResult::Verdict { id, verdict: flipped, trace: trace.clone() },
-            JobResult::Verdict { id, verdict, trace: trace.slice(1..) },
+            JobResult::Verdict { id, verdict: flipped, trace: trace.clone(), twin_usage },
+            JobResult::Verdict { id, verdict, trace: trace.slice(1..), twin_usage },
             JobResult::matched(),
         ] {
             worker.report(&lease, forged).await;

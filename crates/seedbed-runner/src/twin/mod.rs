@@ -22,10 +22,10 @@ mod tree;
 use std::collections::BTreeSet;
 
 use seedbed_format::log::Executed;
-use seedbed_format::protocol::SentFailure;
+use seedbed_format::protocol::{SentFailure, Usage};
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Divergence, Ending, Evidence, Failure, NodeId, Run, RunOutcome, Strategy,
-    Twin, Twins, Until, Verdict,
+    Attempt, Choices, Conclusion, Digest, Divergence, Ending, Evidence, Failure, NodeId, Run, RunOutcome,
+    Strategy, Twin, Twins, Until, Verdict,
 };
 
 use self::leaves::Way;
@@ -37,8 +37,12 @@ use crate::build::Build;
 use crate::divergence::Execution;
 use crate::error::{Error, unless_hopeless};
 use crate::judge::JudgedRun;
+use crate::options::Options;
 use crate::runner::{On, Runner, decided};
 use crate::tries::TRIES;
+
+/// The most memory that comparing two logs takes in the runner's own process, besides that of two attempts at once.
+pub const COMPARISON_BYTES: u64 = (2 * instants::WINDOW_BYTES + salts::PLACES_BYTES) as u64;
 
 /// How many characters a reason may have.
 const REASON_LENGTH_MAX: usize = 300;
@@ -67,22 +71,31 @@ impl Runner {
     pub fn twin(&mut self, old: &Build, judged: JudgedRun) -> Result<JudgedRun, Error> {
         let mut tries = 1;
         loop {
-            match self.try_twin(old, &judged) {
+            match self.try_twin(old, &judged, drop) {
                 Err(Error::Cancelled) => return Err(Error::Cancelled),
                 Err(_) if tries < TRIES => tries += 1,
-                Err(error) => return Ok(with_twin(judged, not_compared(&error))),
+                Err(error) => return Ok(judged.not_compared(&error)),
                 twinned => return twinned,
             }
         }
     }
 
-    /// One try of [`twin`](Self::twin).
+    /// One try of [`twin`](Self::twin). It calls `on_alarm` with the hash so far as soon as a check fails that did not in the run.
     ///
     /// # Errors
     /// If it is cancelled, or if another try or another machine might do better: an attempt was interrupted, or a build
     /// did not start. Any other error is the twin's reason.
-    pub fn try_twin(&mut self, old: &Build, judged: &JudgedRun) -> Result<JudgedRun, Error> {
-        let twins = self.with_runner_of(old, |new, old| Ok(new.compare_with(old, judged)));
+    pub fn try_twin(
+        &mut self,
+        old: &Build,
+        judged: &JudgedRun,
+        mut on_alarm: impl FnMut(Digest),
+    ) -> Result<JudgedRun, Error> {
+        let outcome = judged.verdict.outcome;
+        if !matches!(outcome, RunOutcome::Pass | RunOutcome::Fail) {
+            return Ok(judged.clone().not_compared(&Error::Input(format!("its verdict is `{outcome}`"))));
+        }
+        let twins = self.with_runner_of(old, |new, old| Ok(new.compare_with(old, judged, &mut on_alarm)));
         let twin = match twins.map_err(Stop::from).flatten() {
             Ok(twins) => Twin::Compared(twins.into()),
             Err(Stop::Diverged(divergence)) => {
@@ -94,16 +107,21 @@ impl Runner {
                 let why = Twin::NotCompared("this build did not repeat the run".into());
                 return Ok(with_twin(JudgedRun { verdict, ..diverged }, why));
             }
-            Err(Stop::Error(error @ (Error::Cancelled | Error::Protocol(..)))) => return Err(error),
+            Err(Stop::Error(error)) if is_outside_the_run(&error) => return Err(error),
             Err(Stop::Error(Error::Unfinished(why))) if why.is_interruption => {
                 return Err(Error::Unfinished(why));
             }
-            Err(Stop::Error(error)) => not_compared(&error),
+            Err(Stop::Error(error)) => return Ok(judged.clone().not_compared(&error)),
         };
         Ok(with_twin(judged.clone(), twin))
     }
 
-    /// Lends `work` this runner and one of `old`, which stays running for the next call. What they use is not counted.
+    /// What twins have used on both builds since the last call, whether or not they finished. No other count includes that.
+    pub fn take_twin_usage(&mut self) -> Usage {
+        std::mem::take(&mut self.twin_usage)
+    }
+
+    /// Lends `work` this runner and one of `old`, which stays running for the next call. What they use is counted apart.
     fn with_runner_of<T>(
         &mut self,
         old: &Build,
@@ -111,21 +129,24 @@ impl Runner {
     ) -> Result<T, Error> {
         let mut old = match self.of_old_build.take().filter(|kept| kept.build.digest() == old.digest()) {
             Some(kept) => kept,
-            None => Box::new(Self::start(old, crate::Options { progress: None, ..self.options.clone() })?),
+            None => Box::new(Self::start(old, Options { progress: None, ..self.options.clone() })?),
         };
         old.stored_limits = self.stored_limits;
         let (usage, _) = (self.take_usage(), old.take_usage());
         let result = work(self, &mut old);
+        [self.usage, old.usage].into_iter().for_each(|used| self.twin_usage.add(used));
         (self.usage, self.of_old_build) = (usage, Some(old));
         result
     }
 
-    fn compare_with(&mut self, old: &mut Self, judged: &JudgedRun) -> Result<Twins, Stop> {
+    fn compare_with(
+        &mut self,
+        old: &mut Self,
+        judged: &JudgedRun,
+        on_alarm: &mut dyn FnMut(Digest),
+    ) -> Result<Twins, Stop> {
         let JudgedRun { verdict, trace, .. } = judged;
         let run = &trace.run;
-        if !matches!(verdict.outcome, RunOutcome::Pass | RunOutcome::Fail) {
-            return Err(Error::Input(format!("its verdict is `{}`", verdict.outcome)).into());
-        }
         old.check_is_recent()
             .and_then(|()| old.check_names(&run.scenario, run.parameters.keys()))
             .map_err(in_old_build)?;
@@ -140,16 +161,21 @@ impl Runner {
             let measurements = [&was.verdict, verdict].map(|it| it.coverage.all_measurements(it.datagrams));
             Twins { measurements, is_whole: true, ..Twins::default() }
         } else {
-            self.compare_attempts(old, judged)?
+            self.compare_attempts(old, judged, on_alarm)?
         };
         Ok(Twins { cpu: self.cpu() + old.cpu(), ..twins })
     }
 
-    fn compare_attempts(&mut self, old: &mut Self, judged: &JudgedRun) -> Result<Twins, Stop> {
+    fn compare_attempts(
+        &mut self,
+        old: &mut Self,
+        judged: &JudgedRun,
+        on_alarm: &mut dyn FnMut(Digest),
+    ) -> Result<Twins, Stop> {
         let run = &judged.trace.run;
         let was =
             old.execute(On::First, &old.whole(run), &mut drop).and_then(decided).map_err(in_old_build)?;
-        let is = self.repeat_whole(judged)?;
+        let is = self.repeat_whole(judged, on_alarm)?;
         // Decisions that were made for another build disturb it less, so these come from each one's own.
         let twins = Twins {
             measurements: [&was, &is].map(|it| it.coverage.all_measurements(it.datagrams)),
@@ -213,11 +239,16 @@ impl Runner {
     }
 
     /// Executes a run again, which must have the log of its verdict.
-    fn repeat_whole(&mut self, JudgedRun { verdict, trace, .. }: &JudgedRun) -> Result<Ending, Stop> {
+    fn repeat_whole(
+        &mut self,
+        JudgedRun { verdict, trace, .. }: &JudgedRun,
+        on_alarm: &mut dyn FnMut(Digest),
+    ) -> Result<Ending, Stop> {
         let (attempt, mut other_failure) = (self.whole(&trace.run), None);
         let ending = self.execute_listening(On::First, &attempt, &mut |sent: &SentFailure| {
-            if contradicts(sent, trace, verdict) {
-                other_failure.get_or_insert((sent.failure.check.clone(), sent.log_hash));
+            if other_failure.is_none() && contradicts(sent, trace, verdict) {
+                on_alarm(sent.log_hash.unwrap_or_default());
+                other_failure = Some((sent.failure.check.clone(), sent.log_hash));
             }
         });
         let ending = match (ending, other_failure) {
@@ -297,8 +328,24 @@ fn with_twin(judged: JudgedRun, twin: Twin) -> JudgedRun {
     JudgedRun { verdict: Verdict { twin: Some(twin), ..judged.verdict }, ..judged }
 }
 
-fn not_compared(error: &Error) -> Twin {
-    Twin::NotCompared(error.to_string().chars().take(REASON_LENGTH_MAX).collect())
+impl JudgedRun {
+    /// Gives the verdict a twin that ended with `error`.
+    #[must_use]
+    pub fn not_compared(self, error: &Error) -> Self {
+        with_twin(self, Twin::NotCompared(error.to_string().chars().take(REASON_LENGTH_MAX).collect()))
+    }
+}
+
+/// Whether an error says nothing of the run: it was cancelled, or a build could not be used here.
+fn is_outside_the_run(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Cancelled
+            | Error::Protocol(..)
+            | Error::Unstartable(..)
+            | Error::Unusable(..)
+            | Error::Replaced(_)
+    )
 }
 
 fn in_old_build(error: Error) -> Error {
@@ -307,7 +354,7 @@ fn in_old_build(error: Error) -> Error {
             why.text = format!("on the last good build, {}", why.text);
             Error::Unfinished(why)
         }
-        error @ (Error::Cancelled | Error::Protocol(..)) => error,
+        error if is_outside_the_run(&error) => error,
         other => Error::Input(format!("on the last good build: {other}")),
     }
 }

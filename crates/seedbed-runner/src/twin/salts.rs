@@ -21,8 +21,9 @@ const SALTS_MAX: u32 = 32;
 const BUDGET_EVENTS: u64 = 2_000_000;
 /// A subject is given up once so many salts in a row have parted before its first open place.
 const MISSES_MAX: u32 = 4;
-/// How many places are kept, at about 40 bytes each.
+/// How many places are kept, and about what they then take.
 const PLACES_MAX: usize = 1_500_000;
+pub(super) const PLACES_BYTES: usize = 40 * PLACES_MAX;
 
 /// The places of one subject that have not been seen to vary.
 #[derive(Default)]

@@ -3,7 +3,7 @@
 
 use metrics::counter;
 use seedbed_format::{RunOutcome, Verdict};
-use seedbed_runner::{Dispute, DisputeRole, FailureAlarm};
+use seedbed_runner::{Dispute, DisputeRole, Tries};
 
 use super::effects::{Context, REASONS_MAX, found};
 use super::pending::{OpenReport, Write};
@@ -157,6 +157,14 @@ impl Leader {
         self.commit(report.costing(Command::EarlyAudit { sweep, run, result }), Write::EarlyResult(report));
     }
 
+    /// An early audit has seen its run fail. The ledger has its alarm, and the audit begins again once there is a verdict.
+    pub(super) fn await_verdict(&mut self, report: OpenReport, context: Context) -> Result<(), StoreError> {
+        let job = report.job;
+        self.dispatcher.note_failing(job);
+        self.confirm_and_drop_job(report, context.now);
+        found(self.pursue_audit(job, context)).map(drop)
+    }
+
     pub(super) fn early_result_saved(
         &mut self,
         report: OpenReport,
@@ -176,10 +184,9 @@ impl Leader {
 /// What an attempt that matched amounts to. It does not make up for one that saw a difference, as a faster one may have
 /// in a repeat without sharing.
 pub(super) fn finding_of_match(ledger: &LedgerView, job: Job) -> Result<AuditFinding, QueryError> {
-    let is_pass =
-        ledger.verdict(job.sweep, job.run)?.is_some_and(|it| it.verdict.outcome == RunOutcome::Pass);
-    let differed = deaths(ledger, job)?.find(|attempt| is_pass && FailureAlarm::is_named_in(&attempt.reason));
-    Ok(differed.map_or(AuditFinding::Match, |attempt| AuditFinding::Abandoned { reason: attempt.reason }))
+    let tries = Tries::new(deaths(ledger, job)?.map(|attempt| attempt.reason).collect(), None);
+    let objection = ledger.verdict(job.sweep, job.run)?.and_then(|it| tries.admit(it.verdict.outcome).err());
+    Ok(objection.map_or(AuditFinding::Match, |reason| AuditFinding::Abandoned { reason }))
 }
 
 /// The attempts at an audit that hung or died.
@@ -194,8 +201,8 @@ fn deaths(
 fn audit_command(job: Job, worker: &str, finding: AuditFinding) -> Command {
     let label = match finding {
         AuditFinding::Match => "match",
-        AuditFinding::Mismatch { provisional: true, .. } => "disputed",
-        AuditFinding::Mismatch { .. } => "mismatch",
+        // The mismatch itself is counted once the ledger has it.
+        AuditFinding::Mismatch { .. } => "disputed",
         AuditFinding::Abandoned { .. } => "abandoned",
     };
     counter!("seedbed_audits_total", "finding" => label).increment(1);

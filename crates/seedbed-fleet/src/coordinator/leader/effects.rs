@@ -16,6 +16,7 @@ pub(crate) struct Ticket(pub(super) u64);
 
 /// Something that the driver must do.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "there is a command for each verdict, and none is kept")]
 pub(crate) enum LeaderEffect {
     /// Send this to a worker.
     Send(SessionId, ToWorker),

@@ -19,6 +19,7 @@
 mod audits;
 mod effects;
 mod machines;
+mod mismatches;
 mod own_machine;
 mod pending;
 mod reports;
@@ -102,6 +103,7 @@ impl Leader {
             last_ticket: Ticket::default(),
             running: RunningRecords::inherit(context)?,
             machines: BTreeMap::new(),
+            mismatches: Default::default(),
             stored_expected: None,
             confirmations: BTreeMap::new(),
             effects: Vec::new(),
@@ -118,7 +120,10 @@ impl Leader {
             LeaderEvent::Reports(session, reports, reservation) => {
                 self.take_reports(session, reports, reservation, context)?
             }
-            LeaderEvent::Alarm(session, alarm) => self.take_alarm(session, alarm, context.now),
+            LeaderEvent::Alarm(session, alarm) => {
+                self.mismatches.watch(alarm.job.sweep, context)?;
+                self.take_alarm(session, alarm, context.now)
+            }
             LeaderEvent::Draining(session, kept) => self.drain(session, &kept, context.now),
             LeaderEvent::Wish(session, job, time) => self.take_wish(session, job, time, context.now),
             LeaderEvent::Lost(session, reason) => self.lose(session, &reason, context.now),
@@ -166,6 +171,8 @@ impl Leader {
         // A scaler must not read 0 beside a sweep that has just been opened, or a result that may yet be lost.
         let work_left_s = if jobs == 0 { 0 } else { self.work_left.as_secs() + 1 };
         let workers_evicted = self.sessions.by_id.len() as u64 - load.workers;
-        FleetLoad { jobs, work_left_s, workers_evicted, ..load }
+        let cannot_save =
+            load.slots_busy == 0 && self.awaiting_room.iter().any(|id| self.sweeps.contains_key(id));
+        FleetLoad { jobs, work_left_s, workers_evicted, cannot_save, ..load }
     }
 }

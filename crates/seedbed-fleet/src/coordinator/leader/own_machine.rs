@@ -11,7 +11,7 @@ use super::state::Leader;
 use super::unfinished::Unfinished;
 use crate::dispatch::WorkerLocation;
 use crate::ledger::{AuditFinding, LedgerView, StoreError};
-use crate::protocol::work::Job;
+use crate::protocol::work::{Job, machine_of};
 
 const REASON: &str = "it matched only on its run's own machine, though the sweep has had another";
 
@@ -60,8 +60,14 @@ impl Leader {
         }
         let has_another_now = self.sessions.locations().any(is_elsewhere);
         let has_had_another = self.has_had_another_machine(job, here, context.ledger)?;
-        let may_get_another =
-            has_had_another && self.dispatcher.expect_missing_machine(context.now) || has_another_now;
+        let seen = self.machines.get(&sweep).into_iter().flat_map(|machines| machines.seen.names());
+        let mut others = seen.filter(|name| is_elsewhere(WorkerLocation::named(name)));
+        let is_expected = match others.any(|name| !self.evicted.contains(machine_of(name))) || has_another_now
+        {
+            true => self.dispatcher.expect_missing_machine(context.now),
+            false => self.dispatcher.expects_machines(context.now),
+        };
+        let may_get_another = is_expected || has_another_now;
         let may_get_further = self.dispatcher.expects_machines(context.now)
             || author == Some(here) && self.sessions.locations().any(|other| other != here);
         let machines = self.machines.entry(sweep).or_default();

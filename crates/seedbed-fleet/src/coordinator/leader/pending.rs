@@ -54,6 +54,8 @@ pub(super) struct Saving {
 pub(super) enum Write {
     /// It notes the alarm with this id, from this session.
     Alarm(SessionId, u64),
+    /// The same, for one that is only a [note](crate::protocol::work::Alarm::is_note).
+    WorkersNote(SessionId, u64),
     /// It records what this worker has started.
     Running(WorkerKey),
     /// It asks a quorum whether the sweep of this session's report exists.
@@ -89,6 +91,7 @@ impl Write {
     pub(super) fn job(&self) -> Option<Job> {
         match self {
             Write::Alarm(..)
+            | Write::WorkersNote(..)
             | Write::Running(_)
             | Write::Probe(..)
             | Write::Note

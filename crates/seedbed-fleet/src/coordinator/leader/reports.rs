@@ -12,7 +12,7 @@ use seedbed_format::RunOutcome;
 
 use super::effects::{Context, LeaderEffect, Reservation, SessionId};
 use super::pending::{OpenReport, Write};
-use super::runs::note_of_pass;
+use super::runs::note;
 use super::state::Leader;
 use super::unfinished::Unfinished;
 use super::validation::InspectedReport;
@@ -22,17 +22,25 @@ use crate::protocol::work::{Alarm, JobKind, JobResult, ToWorker};
 impl Leader {
     /// Records that a worker has seen a run fail or diverge.
     pub(super) fn take_alarm(&mut self, id: SessionId, alarm: Alarm, now: Instant) {
-        let Alarm { id: alarm_id, job, seen: alarm, later, is_pass } = alarm.bounded();
+        let Alarm { id: alarm_id, job, seen: alarm, later, is_note, continued } = alarm.bounded();
         let Some(session) = self.sessions.get_mut(id) else { return };
-        session.unsaved_alarms += 1;
-        if is_pass {
-            let command = note_of_pass(job, Some(alarm.log_hash), &session.worker);
-            return self.commit(command, Write::Alarm(id, alarm_id));
+        // A note and a verdict are compared in either order, so no report waits for it.
+        if is_note {
+            let outcome = if alarm.check.is_some() { RunOutcome::Fail } else { RunOutcome::Pass };
+            let command = note(job, outcome, Some(alarm.log_hash), continued, &session.worker);
+            return self.commit(command, Write::WorkersNote(id, alarm_id));
         }
+        session.unsaved_alarms += 1;
         self.dispatcher.alarm(session.worker.location.worker, job, now);
         let raised =
             RaisedAlarm { alarm, worker: session.worker.name.to_string(), by_audit: job.is_audit(), later };
         self.commit(Command::Alarm { sweep: job.sweep, run: job.run, raised }, Write::Alarm(id, alarm_id));
+    }
+
+    pub(super) fn note_saved(&mut self, id: SessionId, alarm: u64) {
+        if self.sessions.get_mut(id).is_some() {
+            self.effects.push(LeaderEffect::Send(id, ToWorker::AlarmSaved(alarm)));
+        }
     }
 
     /// Confirms an alarm, and takes in the reports that waited for it.
@@ -70,7 +78,10 @@ impl Leader {
             let job = report.job();
             let submission = match submissions.entry(job.sweep) {
                 Entry::Occupied(known) => known.into_mut(),
-                Entry::Vacant(unknown) => unknown.insert(self.submission(job.sweep, context.ledger)?),
+                Entry::Vacant(unknown) => {
+                    self.mismatches.watch(job.sweep, context)?;
+                    unknown.insert(self.submission(job.sweep, context.ledger)?)
+                }
             };
             let Some(submission) = submission.clone() else {
                 // The sweep may have been submitted to a later leader, of which this one has not heard.
@@ -108,30 +119,31 @@ impl Leader {
             && self.dispatcher.discard_contradicted_pass(worker, job, now)
         {
             self.commit(
-                note_of_pass(job, verdict.log_hash, &report.worker),
+                note(job, verdict.outcome, verdict.log_hash, verdict.continued, &report.worker),
                 Write::UnsavedPass(report, None),
             );
             return Ok(());
         }
         match (job.kind, result) {
-            (JobKind::Run, JobResult::Verdict { id, verdict, trace }) => {
-                self.dispatcher.finished(worker, job, Some(&verdict), now);
+            (JobKind::Run, JobResult::Verdict { id, verdict, trace, twin_usage }) => {
+                self.dispatcher.finished(worker, job, Some((&verdict, twin_usage)), now);
                 self.save(report, id, packed.expect("validation packs every verdict"), trace);
             }
             (JobKind::Audit, JobResult::Verdict { verdict, .. }) => {
                 self.dispatcher.finished_early_audit(worker, job, now);
                 self.save_early_result(report, &verdict);
             }
-            (_, JobResult::Unfinished { id, reason, uses_try, usage }) => {
+            (_, JobResult::Unfinished { id, reason, uses_try, usage, of_twin }) => {
                 self.dispatcher.learn_memory(job, usage.peak_memory);
-                self.list(report, Unfinished { id, reason, uses_try, cpu: usage.cpu }, now)
+                self.list(report, Unfinished { id, reason, uses_try, cpu: usage.cpu, of_twin }, now)
             }
             (_, JobResult::NotStarted { id, reason }) => {
                 let uses_try = self.dispatcher.did_not_start(worker, job);
                 self.list(report, Unfinished { uses_try, ..Unfinished::blameless(id, reason) }, now);
             }
+            (JobKind::Audit, JobResult::Later(_)) => self.await_verdict(report, context)?,
             // The ledger has the run's alarms, and still counts it as pending. A new leader needs no more.
-            (_, JobResult::Later(usage)) => {
+            (JobKind::Run, JobResult::Later(usage)) => {
                 self.dispatcher.postpone(worker, job, usage, now);
                 self.confirm(report);
             }

@@ -23,6 +23,7 @@ impl Leader {
                 let why = if was_evicted { "its machine was readmitted" } else { "its machine was evicted" };
                 self.lose(id, why, context.now);
             }
+            evicted.iter().for_each(|machine| self.dispatcher.stop_expecting(machine));
             self.evicted = evicted;
         }
         Ok(())

@@ -69,9 +69,9 @@ impl Leader {
             let objection =
                 found(tries(context.ledger, report.job))?.and_then(|tries| tries.admit(outcome).err());
             let reason = objection.unwrap_or(refusal.to_string());
-            let attempt = Unfinished { id: attempt, reason, uses_try: true, cpu: report.cpu };
+            let attempt = Unfinished { id: attempt, reason, uses_try: true, cpu: report.cpu, of_twin: false };
             self.commit(
-                note_of_pass(report.job, log_hash, &report.worker),
+                note(report.job, outcome, log_hash, None, &report.worker),
                 Write::UnsavedPass(report, Some(attempt)),
             );
             return Ok(());
@@ -140,20 +140,24 @@ impl Leader {
     }
 }
 
-/// Keeps a pass that is neither a verdict nor a whole audit, for the ledger to compare with the run's verdict.
-pub(super) fn note_of_pass(job: Job, log_hash: Option<Digest>, worker: &WorkerName) -> Command {
+/// Keeps a result that is neither a verdict nor a whole audit, for the ledger to compare with the run's verdict.
+pub(super) fn note(
+    job: Job,
+    outcome: RunOutcome,
+    log_hash: Option<Digest>,
+    continued: Option<Digest>,
+    worker: &WorkerName,
+) -> Command {
     let worker = worker.name.to_string();
-    let result = EarlyResult { outcome: RunOutcome::Pass, log_hash, checksum: None, continued: None, worker };
+    let result = EarlyResult { outcome, log_hash, checksum: None, continued, worker };
     Command::EarlyAudit { sweep: job.sweep, run: job.run, result }
 }
 
 /// What the ledger knows of a run's earlier attempts.
 fn tries(ledger: &LedgerView, Job { sweep, run, .. }: Job) -> Result<Tries, QueryError> {
     let attempts = ledger.unfinished(sweep, run..run + 1, REASONS_MAX)?;
-    Ok(Tries::new(
-        attempts.into_iter().filter(|attempt| !attempt.by_audit).map(|attempt| attempt.reason).collect(),
-        ledger.alarm(sweep, run)?,
-    ))
+    let own = attempts.into_iter().filter(|attempt| !attempt.by_audit && !attempt.of_twin);
+    Ok(Tries::new(own.map(|attempt| attempt.reason).collect(), ledger.alarm(sweep, run)?))
 }
 
 /// The verdict and trace of a run whose tries are used up.

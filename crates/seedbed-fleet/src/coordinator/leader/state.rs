@@ -8,6 +8,7 @@ use fastrand::Rng;
 
 use super::effects::{LeaderEffect, SessionId, Ticket};
 use super::machines::Machines;
+use super::mismatches::Mismatches;
 use super::pending::Write;
 use super::running_records::RunningRecords;
 use super::submission::Submission;
@@ -38,6 +39,7 @@ pub(crate) struct Leader {
     pub(super) running: RunningRecords,
     /// The machines that each open sweep has had.
     pub(super) machines: BTreeMap<SweepId, Machines>,
+    pub(super) mismatches: Mismatches,
     /// What the ledger says that the next leader should wait for. It is `None` while that is being changed.
     pub(super) stored_expected: Option<Expected>,
     /// The reports to confirm with the next effects.

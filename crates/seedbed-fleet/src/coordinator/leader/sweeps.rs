@@ -55,6 +55,7 @@ impl Leader {
         }
         let refused: Duration = self.refused_runs.values().flat_map(|runs| runs.values()).sum();
         self.work_left = self.dispatcher.work_left(context.now) + refused;
+        self.mismatches.count(context)?;
         self.refresh_evictions(context)
     }
 

@@ -1,7 +1,9 @@
 //! A leader and its ledger, one event at a time.
 
+mod findings;
 mod missing_machine;
 mod outages;
+mod twins;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -110,6 +112,11 @@ impl Fixture {
         self.handle(LeaderEvent::Reports(SESSION, vec![JobReport { job, result }.into()], Arc::new(())));
     }
 
+    fn cancel(&mut self, sweep: SweepId) {
+        self.ledger.execute(Command::Cancel(sweep)).unwrap();
+        self.handle(LeaderEvent::SweepChanged(sweep));
+    }
+
     fn has_confirmed(&self) -> bool {
         self.sent.iter().any(|message| matches!(message, ToWorker::Confirmed(_)))
     }
@@ -204,5 +211,6 @@ fn a_run_whose_file_was_refused_is_repeated_only_once_there_is_room() {
         it.handle(LeaderEvent::Tick);
         assert_eq!(it.sent.iter().any(|message| matches!(message, ToWorker::Leases(_))), is_repeated);
         assert_eq!(it.leader.load(it.now).jobs, 1);
+        assert_eq!(it.leader.load(it.now).cannot_save, !is_repeated);
     }
 }

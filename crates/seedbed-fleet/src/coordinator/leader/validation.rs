@@ -78,7 +78,7 @@ impl InspectedReport {
             (JobResult::Audited(AuditFinding::Match, _) | JobResult::Disputed(_), _) if job.is_audit() => {
                 return (result, None);
             }
-            (JobResult::Later(_), _) if !job.is_audit() => return (result, None),
+            (JobResult::Later(_), _) => return (result, None),
             (_, Inspection::Supports { build, run, packed })
                 if build == submission.sweep.spec.build
                     && submission.plan.run(job.run).is_some_and(|planned| planned == *run) =>
@@ -91,6 +91,6 @@ impl InspectedReport {
             _ => ("the worker reported a result that does not belong to this run".to_owned(), false),
         };
         let usage = Usage { cpu: result.cpu(), ..Usage::default() };
-        (JobResult::Unfinished { id: random.u64(..), reason, uses_try, usage }, None)
+        (JobResult::Unfinished { id: random.u64(..), reason, uses_try, usage, of_twin: false }, None)
     }
 }

@@ -28,6 +28,7 @@ impl Leader {
     ) -> Result<(), StoreError> {
         match self.writes.remove(&ticket).expect("each command is answered once") {
             Write::Alarm(session, id) => self.alarm_saved(session, id, context)?,
+            Write::WorkersNote(session, id) => self.note_saved(session, id),
             Write::Running(worker) => self.running.written(worker),
             Write::Probe(session, report, reservation) => match answer {
                 Ok(_) => self.take_reports(session, vec![*report], reservation, context)?,

@@ -524,7 +524,12 @@ impl Model {
             self.dispatcher.finished_early_audit(key, job, now);
         } else {
             let verdict = self.verdict_of(job);
-            self.dispatcher.finished(key, job, (!job.is_audit()).then_some(&verdict), now);
+            self.dispatcher.finished(
+                key,
+                job,
+                (!job.is_audit()).then_some((&verdict, Default::default())),
+                now,
+            );
             if self.needed.remove(&job) {
                 self.authors.insert(job, worker.join.name());
                 if (self.is_audited)(job.run) && !job.is_audit() {

@@ -3,7 +3,9 @@
 use seedbed_format::Digest;
 
 use super::{QueryError, StateMachine, progress, require_open, schema};
-use crate::ledger::{CommandEffect, RunningJobs, SweepId, UnfinishedAttempt};
+use crate::ledger::{
+    Audit, AuditFinding, CommandEffect, RunningJobs, SweepId, UnfinishedAttempt, is_repeatable,
+};
 
 impl StateMachine<'_> {
     pub(super) fn list_unfinished(
@@ -13,7 +15,7 @@ impl StateMachine<'_> {
     ) -> Result<CommandEffect, QueryError> {
         let (mut sweep, mut row) = self.view().run(id, attempt.run)?;
         if row.cursor.is_some() && !(attempt.by_audit && row.audit_pending) {
-            return Ok(CommandEffect::Repeat);
+            return self.weigh_late(id, attempt);
         }
         require_open(&sweep)?;
         let listed = self.view().unfinished(id, attempt.run..attempt.run + 1, usize::MAX)?;
@@ -34,6 +36,22 @@ impl StateMachine<'_> {
             self.update(sweep);
         }
         Ok(CommandEffect::Listed { tries: if attempt.by_audit { row.audit_tries } else { row.tries } })
+    }
+
+    /// An attempt that comes too late to be listed still contradicts its run's verdict if it found a fault of sharing, unless that
+    /// is in doubt already.
+    fn weigh_late(&mut self, id: SweepId, attempt: &UnfinishedAttempt) -> Result<CommandEffect, QueryError> {
+        let UnfinishedAttempt { run, worker, reason: difference, blames_sharing, .. } = attempt.clone();
+        let is_abandoned = |audit: Audit| matches!(audit.finding, AuditFinding::Abandoned { .. });
+        if blames_sharing
+            && self.view().verdict(id, run)?.is_some_and(|it| is_repeatable(it.verdict.outcome))
+            && !self.view().audit(id, run)?.is_some_and(is_abandoned)
+        {
+            let finding =
+                AuditFinding::Mismatch { log_hash: Digest::default(), difference, provisional: false };
+            return self.audit(id, Audit { run, worker, finding });
+        }
+        Ok(CommandEffect::Repeat)
     }
 
     pub(super) fn add_witness(&mut self, id: SweepId, worker: String) -> Result<CommandEffect, QueryError> {

@@ -100,6 +100,15 @@ impl StateMachine<'_> {
             return Err(Refusal::PassAfterAlarm(run).into());
         }
 
+        let mut attempts = Vec::new();
+        if row.unfinished > 0 {
+            attempts.extend(self.view().unfinished(id, run..run + 1, usize::MAX)?);
+            attempts.retain(|attempt| !attempt.by_audit);
+        }
+        if is_repeatable(verdict.outcome) && attempts.iter().any(|attempt| attempt.blames_sharing) {
+            return Err(Refusal::PassAfterAlarm(run).into());
+        }
+
         let trace = trace.map_or(TraceRow::File(verdict.checksum), TraceRow::Inline);
         if let TraceRow::File(file) = trace {
             self.hold_file(file)?;
@@ -117,7 +126,7 @@ impl StateMachine<'_> {
             RunOutcome::Diverged => totals.diverged += 1,
             RunOutcome::Inconclusive => totals.inconclusive += 1,
         }
-        let unfinished_cpu = if row.unfinished > 0 { self.unfinished_cpu(id, run)? } else { Duration::ZERO };
+        let unfinished_cpu = attempts.iter().fold(Duration::ZERO, |sum, it| sum.saturating_add(it.cpu));
         let saved =
             SavedVerdict { run, verdict, worker, unfinished_attempts: row.unfinished, unfinished_cpu };
         self.changes.put(schema::verdicts(id).at(cursor), &saved);
@@ -131,14 +140,6 @@ impl StateMachine<'_> {
             self.compare_repeat(id, cursor, early)?;
         }
         Ok(CommandEffect::New)
-    }
-
-    fn unfinished_cpu(&self, id: SweepId, run: u64) -> Result<Duration, QueryError> {
-        let attempts = self.view().unfinished(id, run..run + 1, usize::MAX)?;
-        Ok(attempts
-            .iter()
-            .filter(|it| !it.by_audit)
-            .fold(Duration::ZERO, |sum, it| sum.saturating_add(it.cpu)))
     }
 
     pub(super) fn admit(&mut self, id: SweepId, new: Admitted) -> Result<CommandEffect, QueryError> {

@@ -94,6 +94,8 @@ fn unfinished(run: u64, id: u64, uses_try: bool) -> Command {
         reason: format!("reason {id}"),
         uses_try,
         by_audit: false,
+        of_twin: false,
+        blames_sharing: false,
     };
     Command::Unfinished { sweep: SWEEP, attempt }
 }

@@ -39,7 +39,7 @@ frozen!(schema::FileRow { bytes: u64, holders: u64 } with is_joined);
 frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool }
     with alarm, other_alarm, later_alarms, audit_unfinished, audit_tries, early_results);
 frozen!(record::Audit { run: u64, worker: String, finding: AuditFinding });
-frozen!(record::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool } with by_audit, cpu);
+frozen!(record::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool } with by_audit, cpu, of_twin, blames_sharing);
 frozen!(record::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 } with unfinished_cpu);
 frozen!(record::PackedVerdict { outcome: RunOutcome, log_hash: Option<Digest>, checksum: Digest, encoded: Bytes });
 frozen!(record::Sweep {

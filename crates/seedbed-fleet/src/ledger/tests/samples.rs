@@ -244,6 +244,8 @@ fn unfinished() -> Vec<UnfinishedAttempt> {
         uses_try: run < 3,
         by_audit: false,
         cpu: Duration::ZERO,
+        of_twin: false,
+        blames_sharing: false,
     };
     (0..7).map(attempt).collect()
 }

@@ -13,11 +13,11 @@ use crate::ledger::{Command, Sweep, SweepSpec};
 use crate::protocol::work::{Alarm, JobResult, Join, Lease, ToWorker};
 
 impl Fixture {
-    fn sweep(&self) -> Sweep {
+    pub(super) fn sweep(&self) -> Sweep {
         self.ledger.view().sweep(SWEEP).unwrap()
     }
 
-    fn submit_audited(&mut self) -> Lease {
+    pub(super) fn submit_audited(&mut self) -> Lease {
         self.submit_with(
             SWEEP.0,
             "seeds = 1",
@@ -26,7 +26,7 @@ impl Fixture {
         .remove(0)
     }
 
-    fn tick_after(&mut self, time: Duration) {
+    pub(super) fn tick_after(&mut self, time: Duration) {
         self.now += time;
         self.handle(LeaderEvent::Tick);
     }
@@ -52,6 +52,38 @@ fn a_leader_that_takes_over_no_sweep_waits_for_the_last_ones_workers() {
         it.report(run.job, ended_like(PASS, &run));
 
         assert_eq!(it.next_lease().1, expected, "{machine} {has_left_for}");
+    }
+}
+
+#[test]
+fn no_audit_waits_for_an_evicted_machine() {
+    for (is_lost_first, is_open, has_failover) in (0..8).map(|n| (n & 1 != 0, n & 2 != 0, n & 4 != 0)) {
+        let mut it = Fixture::new(1);
+        let open = is_open.then(|| it.submit_audited());
+        it.join(OTHER, "b", 1);
+        if is_lost_first {
+            it.handle(LeaderEvent::Lost(OTHER, "it hung".into()));
+        }
+        it.commit_all();
+        it.ledger.execute(Command::SetEvicted("b".into(), true)).unwrap();
+        it.handle(LeaderEvent::EvictionsChanged);
+        it.tick_after(TICK);
+        it.commit_all();
+        if has_failover {
+            it.fail_over();
+        }
+        let (run, began) = (open.unwrap_or_else(|| it.submit_audited()), it.now);
+        it.sent.clear();
+        it.report(run.job, ended_like(PASS, &run));
+
+        while it.sweep().totals.audit_matches + it.sweep().totals.audits_abandoned == 0 {
+            let (audit, _) = it.next_lease();
+            it.report(audit.job, JobResult::matched());
+            it.commit_all();
+        }
+
+        assert!(it.now - began < Duration::from_secs(10), "{is_lost_first} {is_open} {has_failover}");
+        assert_eq!(it.sweep().totals.audits_abandoned, u64::from(is_open));
     }
 }
 
@@ -103,7 +135,7 @@ fn an_early_audits_pass_is_compared_even_if_its_report_never_comes() {
         let (mut it, [run, audit]) = Fixture::with_early_audit();
         let log_hash =
             if differs { Digest::default() } else { Trace::decode(PASS).unwrap().log().unwrap().hash };
-        let notice = Alarm { is_pass: true, ..Alarm::new(audit.job, FailureAlarm { check: None, log_hash }) };
+        let notice = Alarm::of_pass(audit.job, log_hash);
         for is_notice in [is_first, !is_first] {
             match is_notice {
                 true => it.handle(LeaderEvent::Alarm(OTHER, notice.clone())),

@@ -23,7 +23,7 @@ A rank can end an incarnation, whoever tells of it. It no longer makes one count
 | Rule | Without it, in the model |
 | --- | --- |
 | A process takes a rank only after the peers that it needs have reached it at its address. Each also checks when it is surveyed | DN2, in 12 steps |
-| A disk that last ran in this place takes no rank, if a peer knows a later one from another place | DN2 with both other files old |
+| A disk that last ran in this place takes no rank, if a peer knows a later one from another place | DN2 with both other files old, in 21 steps |
 | Two that run count each other only if one has met the other in its rejoin | DA2, in 5 steps |
 | The answers of a rejoin name the same ranks | Of five, a forgotten process passes for a running peer, in 8 steps |
 | Those of them that run count each other | The same, in 9 steps |
@@ -32,7 +32,8 @@ A rank can end an incarnation, whoever tells of it. It no longer makes one count
 | Nobody is retired | DA1, in 12 steps |
 
 `experiments/running-majority/results.txt` has every search, with its bounds. Those under "All faults at once" have wrong clocks, old files, reads, evidence in the log, old and empty disks, held messages
-and living replaced processes together. Beyond two restarts they are random walks, which are much weaker than searches.
+and living replaced processes together. Beyond two restarts they are random walks, which are much weaker than searches: 14.4 million states were visited, without held messages or
+further ballots, and the walks took 234 million steps. A search of five with a forgotten process and one election was given up 16 steps deep, having found nothing.
 
 ## What failed
 
@@ -66,4 +67,5 @@ A lease would rest on the clock of a machine that may have been paused. Refusing
 
 - A place is a digest of the machine's id, its host name and the data's path. A clone with all three the same is taken for a restart, and only the checks of addresses stand in its way.
 - If every file leads to the replaced machine, and no disk knows of its successor, that is a restart on an old disk ([K41](bugs/K41-every-copy-is-old.md)). The model stops there.
-  It also does not count the disk of a replaced machine that has its address back, until that has rejoined.
+  It also does not count the disk of a replaced machine that has its address back, until that has rejoined: its successor was accepted, so that one's disk is the coordinator's.
+  Searches found the loss that this allows, with a successor that has not caught up and a second bad disk.

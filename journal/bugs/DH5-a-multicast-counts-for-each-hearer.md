@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The small kit added each `Sent`, and a multicast has one for each neighbour.
 
-**Fix.** It counts a send once.
+**Fix.** It counts a send once, where it leaves its node. See OB4.
 
 **Test.** `a_multicast_counts_once` fails without the fix, and `two_equal_multicasts_count_twice` holds the other side.

@@ -53,7 +53,7 @@ pub struct Tap {
     peers: Map<Id, Box<Peer>>,
     /// The peers that have each address among their own.
     asked_at: Map<(IpAddr, u16), List<Id>>,
-    /// The data of the latest challenges from an unknown address. A challenge does not say who sent it.
+    /// The data of the latest challenges from any address. A challenge does not say who sent it.
     stray_challenges: List<Challenge>,
     replies_sent: Answers,
     replies_received: Replies,
@@ -134,6 +134,8 @@ impl Tap {
                     let peer = self.peers.get_mut(id).expect("no peer is forgotten");
                     push_once(&mut peer.challenges_received, challenge_of(&packet), CHALLENGES_MAX);
                 }
+                // A node may go by a challenge's nonce alone, and answer it to another address.
+                self.read_received(datagram, packet, Some(from));
             }
             _ => self.read_received(datagram, packet, Some(from)),
         }
@@ -386,6 +388,27 @@ mod tests {
         }
         let Peer { challenges_sent, challenges_received, .. } = &*tap.peers[&bob];
         assert_eq!([challenges_sent, challenges_received, &tap.stray_challenges].map(List::len), [2; 3]);
+    }
+
+    #[test]
+    fn a_handshake_is_read_although_its_challenge_came_from_another_peers_address() {
+        let [bob, eve, ephemeral] = [2, 3, 4].map(|byte| KeyPair::new([byte; 32]));
+        let keyring = [[2; 32], [3; 32]].into_iter().collect();
+        let mut tap = Tap::new(&Identity { secret: [1; 32], payload: Vec::new() }, keyring);
+        let [bobs, eves] = [9000, 9001].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+        let (ada, header) = (tap.id, |auth| Header { iv: [0; 16], nonce: [0; 12], auth });
+        tap.sent(eves, &Packet::new(header(Auth::Message { source: ada }), vec![0; 20]).encode(&eve.id()));
+        let challenge = Packet::new(header(Auth::Challenge { id_nonce: [0; 16], known_seq: 0 }), Vec::new());
+        tap.received_from(eves, &challenge.encode(&ada));
+
+        let [key, _] =
+            derive_keys(&ephemeral.agree(&bob.public()).unwrap(), &challenge.header_bytes, &ada, &bob.id());
+        let handshake =
+            Handshake { source: ada, signature: [0; 64], ephemeral: ephemeral.public(), record: Vec::new() };
+        let ping = Message { request_id: &[1], body: Body::Ping { seq: 1 } };
+        let packet = Packet::encrypt(header(Auth::Handshake(handshake)), &key, &ping);
+
+        assert_eq!(tap.sent(bobs, &packet.encode(&bob.id())).kind, kind::Handshake);
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! The bounds of a run, and how much of them it has used.
 
 use seedbed_format::NodeId;
+use std::collections::BTreeMap;
 
 /// How much one node may do before the check `no-runaway` fails. Set it with [`Sim::set_bounds`](crate::Sim::set_bounds).
 ///
@@ -40,6 +41,8 @@ pub(super) struct Counts {
 pub(crate) struct Usage {
     pub bounds: Bounds,
     pub(super) counts: Vec<Counts>,
+    /// How many multicasts and broadcasts each node has sent, and their bytes.
+    pub sent_to_groups: BTreeMap<NodeId, (u64, u64)>,
     /// The nodes that are not ours and have passed a bound, each with that boot's number.
     pub(super) doomed: Vec<(NodeId, u32)>,
 }

@@ -24,6 +24,27 @@ pub(super) struct Holding {
 }
 
 impl Holding {
+    /// If it has too many more timers, tasks or files than `first`, gives the cause and the message.
+    pub fn piled_up(self, name: &str, first: Holding, allowed: Allowance) -> Option<(&'static str, String)> {
+        let counts = [
+            ("a node's timers pile up", "timers set", first.timers, self.timers, 1),
+            ("a node's tasks pile up", "tasks alive", first.tasks, self.tasks, HANDLES_PER_PEER),
+            (
+                "a node's open files pile up",
+                "files or sockets open",
+                first.files,
+                self.files,
+                HANDLES_PER_PEER,
+            ),
+        ];
+        let piled_up = counts.into_iter().find(|&(_, _, first, now, per_peer)| {
+            now.saturating_sub(first + per_peer * allowed.new_peers) > allowed.count
+        });
+        piled_up.map(|(cause, what, first, now, _)| {
+            (cause, format!("{name} keeps {now} {what}, up from {first}"))
+        })
+    }
+
     /// Makes `least` no more than this.
     pub fn lower(self, least: &mut Option<Holding>) {
         let Holding { bytes, timers, tasks, files } = least.unwrap_or(self);
@@ -46,7 +67,7 @@ pub(super) struct Allowance {
 
 /// How the least that a node holds has changed from period to period.
 pub(super) struct Growth {
-    first: Holding,
+    pub first: Holding,
     most_bytes: usize,
     /// The most that one period has added. It does not count, up to as much as the node held before, since one new entry
     /// can make a hash table double.
@@ -70,22 +91,8 @@ impl Growth {
         self.largest_step =
             self.largest_step.max(now.bytes.saturating_sub(self.most_bytes).min(self.most_bytes));
         self.most_bytes = self.most_bytes.max(now.bytes);
-        let counts = [
-            ("a node's timers pile up", "timers set", self.first.timers, now.timers, 1),
-            ("a node's tasks pile up", "tasks alive", self.first.tasks, now.tasks, HANDLES_PER_PEER),
-            (
-                "a node's open files pile up",
-                "files or sockets open",
-                self.first.files,
-                now.files,
-                HANDLES_PER_PEER,
-            ),
-        ];
-        let piled_up = counts.into_iter().find(|&(_, _, first, now, per_peer)| {
-            now.saturating_sub(first + per_peer * allowed.new_peers) > allowed.count
-        });
-        if let Some((cause, what, first, now, _)) = piled_up {
-            Some((cause, format!("{name} keeps {now} {what}, up from {first}")))
+        if let Some(flaw) = now.piled_up(name, self.first, allowed) {
+            Some(flaw)
         } else if now.bytes.saturating_sub(self.first.bytes + self.largest_step) > allowed.bytes {
             let message =
                 format!("{name}'s memory has grown by more than {} bytes in the calm tail", allowed.bytes);

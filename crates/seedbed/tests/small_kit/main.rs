@@ -210,6 +210,23 @@ fn a_lookup_may_not_leave_memory_or_a_socket_behind() {
 }
 
 #[test]
+fn a_multicast_that_nobody_hears_counts_as_traffic() {
+    assert_leak_is_found(("quirk", "floods-a-group"), "the network's traffic does not settle");
+}
+
+#[test]
+fn the_allowance_for_many_peers_hides_no_leak() {
+    for quirk in ["leaks-sockets", "leaks-a-socket-per-lookup"] {
+        let parameters = [("quirk", quirk), ("shape", "gentle,long"), ("nodes", "24"), ("churn", "0")];
+        let ending = attempt(&mut runner(), run(0, &parameters));
+        let Conclusion::Failed(failures) = ending.conclusion else {
+            panic!("{quirk}: {:?}", ending.conclusion)
+        };
+        assert_eq!(failures[0].cause, "a node's open files pile up");
+    }
+}
+
+#[test]
 fn harmless_quirks_pass() {
     let mut runner = runner();
     for quirk in ["lists-its-ipv6", "ends-when-it-evicts", "sleeps-after-each-lookup"] {

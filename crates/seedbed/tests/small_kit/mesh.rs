@@ -62,6 +62,9 @@ impl TokioNode for Mesh {
                     match quirk.as_str() {
                         "ends-when-it-evicts" if expired > 0 => return,
                         "leaks-sleeps" => (0..2).for_each(|_| drop(tokio::spawn(sleep(secs(86_400))))),
+                        "floods-a-group" => for _ in 0..40 {
+                            socket.send_to(&[0; 1200], "224.0.0.251:5353").await.unwrap();
+                        },
                         "leaks-sockets" => sockets.push(UdpSocket::bind("0.0.0.0:0").await),
                         _ => {}
                     }

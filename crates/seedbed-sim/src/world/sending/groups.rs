@@ -22,6 +22,8 @@ impl World {
     ) {
         let Datagram { from, destination, length, .. } = datagram;
         self.network.unheard.count_for_group(from, destination);
+        let (count, bytes) = self.usage.sent_to_groups.entry(from).or_default();
+        (*count, *bytes) = (*count + 1, *bytes + u64::from(length));
         // It is one packet until it has left.
         let passage = self.network.enter_uplink(&datagram, &self.impairments);
         for to in (0..self.nodes.len() as u32).map(NodeId) {

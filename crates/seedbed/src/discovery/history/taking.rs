@@ -60,6 +60,17 @@ impl Member {
         self.lookups.iter_mut().for_each(|lookup| lookup.take(|it| it.arrived_at < now));
     }
 
+    /// Notes its report that it has read a reply from this address. That may be one of which only some parts have come.
+    pub fn reply_read(&mut self, from: SocketAddr) {
+        self.wire.reports_reading = true;
+        for place in 0..self.wire.unanswered.len() {
+            let (peer, wire_id) = self.wire.unanswered[place];
+            if let Some(seen) = self.wire.find_mut(peer, wire_id) {
+                seen.is_read |= seen.total.is_some() && canonical(seen.request.to) == canonical(from);
+            }
+        }
+    }
+
     /// Notes its report that a lookup has taken a reply from this address, unless that can be another request's.
     pub fn reply_taken(&mut self, from: SocketAddr) {
         let is_it = |Untaken { request, .. }: &Untaken| {

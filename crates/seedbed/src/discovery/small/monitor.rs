@@ -100,7 +100,7 @@ impl Judge {
         (self.load, self.spell) = (load, None);
     }
 
-    /// Whether the present load must go on, to tell whether a node's memory is bounded.
+    /// Whether the present load must go on, to tell whether what a node holds is bounded.
     pub fn is_in_doubt(&self) -> bool {
         self.spell.as_ref().is_some_and(Spell::is_in_doubt)
     }
@@ -283,7 +283,10 @@ impl Monitor<Answer> for SmallMonitor {
                 return;
             }
             Happening::Sent(datagram, payload) => {
-                return judge.spell.iter_mut().for_each(|spell| spell.note_sent(datagram, payload.len()));
+                return judge
+                    .spell
+                    .iter_mut()
+                    .for_each(|spell| spell.note_sent(datagram, payload.len(), review.view));
             }
             Happening::Commanded => {
                 return judge.start_lookup(node, seen.command().expect("it is a command"), review);

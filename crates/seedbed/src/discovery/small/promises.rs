@@ -35,7 +35,7 @@ pub struct Promises {
     /// A node that grows by more is watched for four more minutes, and fails if it does so again.
     pub memory_growth: usize,
     /// How many timers, tasks or open files a node may gain in that time. It also gets one timer, four tasks and four
-    /// files for each live node.
+    /// files for each live node. One that gains more than this count alone is watched until it stops, or has used those up.
     pub count_growth: usize,
 }
 

@@ -3,6 +3,9 @@
 //! A cache that fills looks like a leak until it is full. So a node whose memory grows is only suspected, and the spell
 //! goes on for as long again. The node fails if it has then grown by as much once more. That also passes a table that
 //! doubles once, so no step is excused: a leak into one container is nothing but such steps.
+//!
+//! In a crowd, a node may hold more timers, tasks and files for its peers than a leak adds in one spell. So the spell goes on
+//! for as long as one of those counts keeps growing, until it stops or is over that allowance.
 
 use super::checks::{Check, Judgement};
 use super::promises::Promises;
@@ -12,7 +15,6 @@ use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_sim::{Datagram, View};
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 /// The headers of IPv4 and UDP, so that an empty packet counts too.
 const HEADERS: u64 = 28;
@@ -25,8 +27,11 @@ struct Usage {
     sent: u64,
     least: Option<Holding>,
     growth: Option<Growth>,
-    /// The time, destination and receiver of its last datagram.
-    last_sent: Option<(VirtualTime, SocketAddr, Option<NodeId>)>,
+    /// All that it had sent to groups at the last sample.
+    sent_to_groups: Option<u64>,
+    /// What it held when this half of the spell began, and whether a count of that grew too much in the last half.
+    held_before: Option<Holding>,
+    is_piling_up: bool,
     /// Its memory in the first period.
     first_bytes: Option<usize>,
     /// What its memory would be failed with.
@@ -37,7 +42,20 @@ impl Usage {
     /// Ends the period with this number, from 1. If the node has grown too much, gives the cause and the message.
     fn end_period(&mut self, name: &str, number: u32, allowed: Allowance) -> Option<(&'static str, String)> {
         let least = self.least.take();
+        if number.is_multiple_of(PERIODS) {
+            let before = std::mem::replace(&mut self.held_before, least);
+            let alone = Allowance { new_peers: 0, ..allowed };
+            self.is_piling_up =
+                least.zip(before).is_some_and(|(now, before)| now.piled_up(name, before, alone).is_some());
+        } else if number == 1 {
+            self.held_before = least;
+        }
         if number > PERIODS {
+            if let Some(flaw) =
+                least.zip(self.growth.as_ref()).and_then(|(now, it)| now.piled_up(name, it.first, allowed))
+            {
+                return Some(flaw);
+            }
             let message = self.suspicion.take_if(|_| number == 2 * PERIODS)?;
             let gain = least?.bytes.saturating_sub(self.growth.as_ref()?.most_bytes());
             return (gain > allowed.bytes).then(|| (MEMORY_GROWS, message + ", and then by as much again"));
@@ -76,17 +94,15 @@ impl Spell {
         Spell { load, period_began: now, periods_ended: 0, usage: BTreeMap::new() }
     }
 
-    /// Whether it must go on, to tell whether a node's memory is bounded.
+    /// Whether it must go on, to tell whether what a node holds is bounded.
     pub fn is_in_doubt(&self) -> bool {
-        self.usage.values().any(|usage| usage.suspicion.is_some())
+        self.usage.values().any(|usage| usage.suspicion.is_some() || usage.is_piling_up)
     }
 
-    /// A multicast or a broadcast is seen once for each neighbour, in the order of their numbers, and counts only once.
-    pub fn note_sent(&mut self, &Datagram { from, to, destination, sent, .. }: &Datagram, payload: usize) {
-        let usage = self.usage.entry(from).or_default();
-        let last = usage.last_sent.replace((sent, destination, to));
-        if !last.is_some_and(|last| (last.0, last.1) == (sent, destination) && last.2 < to) {
-            usage.sent += HEADERS + payload as u64;
+    /// A multicast or a broadcast is seen once for each neighbour, of which there may be none. So samples count those.
+    pub fn note_sent(&mut self, datagram: &Datagram, payload: usize, view: View<'_>) {
+        if !view.is_for_group(datagram) {
+            self.usage.entry(datagram.from).or_default().sent += HEADERS + payload as u64;
         }
     }
 
@@ -99,7 +115,10 @@ impl Spell {
             if self.load == Load::Idle {
                 (holding.timers, holding.tasks) = (view.pending_timers(node), handles.tasks);
             }
-            holding.lower(&mut self.usage.entry(node).or_default().least);
+            let (usage, (count, bytes)) = (self.usage.entry(node).or_default(), view.sent_to_groups(node));
+            holding.lower(&mut usage.least);
+            let total = count * HEADERS + bytes;
+            usage.sent += total - usage.sent_to_groups.replace(total).unwrap_or(total);
         }
     }
 

@@ -267,6 +267,11 @@ impl Fixture {
         self.crash(node, false).boot_at(node, addr(of)).publish(node, 2, "moved")
     }
 
+    pub fn roam(&mut self, node: NodeId, to: SocketAddr) -> &mut Fixture {
+        self.judge.history.roam(node, to, None);
+        self
+    }
+
     pub fn pause(&mut self, node: NodeId, time: Duration) -> &mut Fixture {
         self.see(Observation::Paused { node, is_stall: false }).wait(time).see(Observation::Resumed { node })
     }

@@ -159,6 +159,8 @@ impl RecordTrue {
         for &addr in addresses.iter().filter(|addr| !former.contains(addr)) {
             // Any other node may know its own address without being told.
             if member.has_address(addr) && !member.profile.learns_address {
+                // If peers have seen it elsewhere, their votes may be what told it.
+                ballots.have_decided |= !member.public_addrs.is_empty();
                 continue;
             }
             findings.exercise(Rule::VotesCounted);
@@ -279,5 +281,24 @@ mod tests {
         restarted(false, "unsynced").holds();
         restarted(true, "").holds();
         restarted(false, "").fails("a restart lost the data in a record");
+    }
+
+    #[test]
+    fn an_address_that_votes_can_have_given_after_a_roam_may_be_withdrawn() {
+        let withdrawn = |has_roamed| {
+            let address_votes = Some(Votes { quorum: 2, lifetime: secs(60) });
+            let profile = Profile { defences: Defences { address_votes, ..Defences::NONE }, ..PROFILE };
+            let (mut fixture, new) = (Fixture::with(super::CHECK, profile), addr(NodeId(99)));
+            if has_roamed {
+                fixture
+                    .roam(ADA, new)
+                    .emit(ADA, Event::Published(Record { addr: new, ..record(ADA, 2, "roamed") }));
+            }
+            let without = Record { addr: ([0; 4], 0).into(), ..record(ADA, 3, "withdrawn") };
+            fixture.emit(ADA, Event::Published(without)).wait(2 * PROFILE.address_deadline);
+            fixture
+        };
+        withdrawn(true).holds();
+        withdrawn(false).fails("a record gives the wrong address");
     }
 }

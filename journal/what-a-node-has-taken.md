@@ -32,4 +32,4 @@ The crate has about three more events for each request of a lookup, and its data
 
 ## Evidence
 
-The five seeds failed before and pass now. The whole sweep of 4,000 runs has not been repeated.
+The five seeds failed before and pass now. Seed 101 of `suites/sigp-discv5.toml` then showed `changed_total_hangs_lookup` under an unlisted group, since the kit remembered only a node's last odd part. Each lookup now keeps the peers that changed a total. The whole sweep of 4,000 runs has not been repeated.

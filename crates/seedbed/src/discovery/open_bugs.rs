@@ -2,6 +2,7 @@
 
 use super::checks::CheckSet;
 use super::fixture::*;
+use super::growth::{Allowance, COUNT_GROWTH, Growth, Holding};
 
 const TAPPED: Profile = Profile { reports: Reports::TAPPED, ..PROFILE };
 
@@ -50,4 +51,30 @@ fn a_nodes_own_ping_does_not_split_the_group_of_a_commanded_one_that_stays_unsen
     fixture.emit(ADA, Event::RequestStarted { request, origin, peer, to, query, wire_id: None });
     fixture.emit(ADA, Event::HandshakeAccepted { peer }).ask_on_wire(ADA, BOB, Query::Ping);
     assert_eq!(fixture.wait(2 * REQUEST_DEADLINE).circumstance(), super::circumstances::UNSENT_ON_RENEWAL);
+}
+
+#[test]
+#[ignore = "DA7 is open"]
+fn a_microsecond_of_a_threads_work_does_not_excuse_an_early_timeout() {
+    let mut fixture = Fixture::with(Check::DeliveryHandled, TAPPED);
+    let request = fixture.ask(ADA, BOB);
+    fixture.work(ADA, true, micros(1), &[]).wait(millis(1)).wake(ADA).end(request, Reply::Missing);
+    fixture.fails("a request timed out too soon");
+}
+
+const ALLOWED: Allowance = Allowance { bytes: 256 << 10, count: COUNT_GROWTH, new_peers: 500 };
+
+#[test]
+#[ignore = "DH6 is open"]
+fn no_step_of_a_steady_leak_is_forgiven() {
+    let after = |minutes: usize| Holding { bytes: 1_000_000 + minutes * 120_000, ..Holding::default() };
+    let mut growth = Growth::from(after(0));
+    assert!((1..=3).any(|minutes| growth.judge("ada", after(minutes), ALLOWED).is_some()));
+}
+
+#[test]
+#[ignore = "OB3 is open"]
+fn a_node_among_500_may_not_use_up_its_descriptors() {
+    let full = Holding { files: 1024, ..Holding::default() };
+    assert!(full.piled_up("ada", Holding::default(), ALLOWED).is_some());
 }

@@ -42,9 +42,11 @@ Three were accepted with the design:
 2. **A red tolerance takes 11 seeds,** and took two ([DD11](bugs/DD11-equal-excesses-are-certain.md)).
 3. **A last good build of 0.6.0 is green only on equal hashes.** Stored twins of 0.6.0 still show their changes, but give 106.
 
-One check is looser. A kind of output that nearly always lies behind differences gives 106, but runs with equal hashes list no kinds, so each now counts as having compared all of them. Otherwise an accepted change in one run of twenty would always want `hides_rest`.
+A kind of output that nearly always lies behind differences gives 106, but runs with equal hashes list no kinds. They first counted as having compared all of them, which was a false green ([OD1](bugs/OD1-equal-runs-vouch-for-a-hidden-kind.md)). Now they count for nothing, and one in eight is streamed.
 
 ## Figures
+
+All were measured before the fixes of OD1 to OD6, which a tester found in the first version.
 
 The crate's `network`, with `--set checks=datagram-fits` and 60 seeds from 1,000. That the edits are harmless is model-labelled. "Before" is from [the entry before](twin-runs-under-one-schedule.md#figures).
 The runs themselves took 17 to 22 core-seconds, on an overloaded machine. The twins' figures leave out the command's own time.
@@ -87,5 +89,4 @@ The first version started the old build anew for each run's salts. Small runs th
 ## Left
 
 - An edit that changes the number of draws can hide a wrong function of a draw, or the fixed part of a payload that also holds one, unless it leans.
-- Equal hashes are green, so swapping two variants both in an enum's definition and in their use is taken for a renaming.
 - Once a node has parted, other inputs at any node count as behind it.

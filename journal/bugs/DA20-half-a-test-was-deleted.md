@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** It is not known.
 
-**Fix.** It is back, and wants 106 and the name of that number. It is no 105 because the edit also reorders, and the number first differs at an instant with several inputs, which then has no vote.
+**Fix.** It is back, and wants 105 and the name of that number.
 
 **Test.** `a_key_that_the_old_build_draws_may_differ_and_a_number_beside_it_may_not`.

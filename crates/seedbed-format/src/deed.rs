@@ -127,7 +127,8 @@ impl Value {
 /// What twin runs need of a whole log besides its hash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Labels {
-    /// A digest of the kinds and parts of all datagrams, in order. The log's hash leaves labels out.
+    /// A digest of the kinds and parts of all datagrams, and of the fields and variants of all events and values, in order.
+    /// The log's hash leaves those names out.
     pub digest: u64,
     /// How many [outputs](Output) the nodes had.
     pub outputs: u64,

@@ -51,7 +51,7 @@ pub struct Twins {
     pub outputs: u64,
     /// How many of them came before their nodes had parted, and so were compared.
     pub compared: u64,
-    /// For each [family](Difference::family) of outputs that the run had, whether one was compared. Equal logs list none.
+    /// For each [family](Difference::family) of outputs that the run had, whether one was compared. Most equal logs list none.
     pub families: BTreeMap<String, bool>,
     /// The failures that the old build had, by the ids of their signatures before any shrinking.
     pub old_failures: BTreeSet<GroupId>,

@@ -32,7 +32,7 @@ pub(crate) struct Log {
     pub bytes_sent: u64,
     pub hash: LogHash,
     /// See [`Labels::digest`]. It is kept only if the attempt asks for it.
-    pub labels: Option<u64>,
+    pub labels: Option<Cell<u64>>,
     /// The position just after the entry that monitors are being shown, or were shown last. It goes back while a
     /// new monitor is shown the entries from before it was added.
     pub shown: Cell<usize>,
@@ -82,7 +82,7 @@ impl Log {
         self.counts[tag] += 1;
         if let (RecordKind::Send(_), Some(flight)) = (record.kind, flight) {
             self.bytes_sent += flight.payload.len() as u64;
-            if let Some(digest) = &mut self.labels {
+            if let Some(digest) = self.labels.as_mut().map(Cell::get_mut) {
                 let Label { kind, part, parts, .. } = flight.datagram.label;
                 *digest =
                     fold(mix(*digest, u16::from_le_bytes([part, parts]).into()), kind.name().as_bytes());
@@ -136,7 +136,10 @@ impl Log {
 
     /// See [`Ending::labels`](seedbed_format::Ending::labels).
     pub fn labels(&self) -> Option<Labels> {
-        Some(Labels { digest: self.labels?, outputs: OUTPUT_TAGS.iter().map(|&tag| self.counts[tag]).sum() })
+        Some(Labels {
+            digest: self.labels.as_ref()?.get(),
+            outputs: OUTPUT_TAGS.iter().map(|&tag| self.counts[tag]).sum(),
+        })
     }
 
     /// The position before the oldest entry that is still kept.

@@ -119,10 +119,10 @@ fn run(project: &Project, more: &str) -> Said {
     project.sh(&format!("seedbed run tellers --build edited --against build --json --jobs 2 {more}"))
 }
 
-/// The edit gives these statuses, beside a refactoring and alone, and the report names `kind`.
-fn gives(statuses: [i32; 2], edits: u8, kind: &str) {
+/// The edit gives this status, beside a refactoring or not, and the report names `kind`.
+fn gives(status: i32, edits: u8, kind: &str) {
     let project = Project::new();
-    for (beside, status) in [REFACTORED, 0].into_iter().zip(statuses) {
+    for beside in [REFACTORED, 0] {
         edit(&project, edits | beside);
         run(&project, "--seeds 0..60").exits(status).says(kind);
     }
@@ -130,22 +130,22 @@ fn gives(statuses: [i32; 2], edits: u8, kind: &str) {
 
 #[test]
 fn another_peer_is_not_green() {
-    gives([106; 2], MISADDRESSES, "`datagram Note`");
+    gives(106, MISADDRESSES, "`datagram Note`");
 }
 
 #[test]
 fn a_number_that_moves_both_ways_is_not_green() {
-    gives([106; 2], MISCOUNTS, "`event Read: the number after micros`");
+    gives(106, MISCOUNTS, "`event Read: the number after micros`");
 }
 
 #[test]
 fn one_variant_in_place_of_another_is_a_change_although_both_recur() {
-    gives([105; 2], TAKES_THE_OTHER_SIDE, "`event Took: the variant = Right`");
+    gives(105, TAKES_THE_OTHER_SIDE, "`event Took: the variant = Right`");
 }
 
 #[test]
-fn a_tuple_in_another_order_is_not_green() {
-    gives([106, 105], LISTS_BACKWARDS, "`event Has: the variant in place 2");
+fn a_tuple_in_another_order_is_a_change() {
+    gives(105, LISTS_BACKWARDS, "`event Has: the variant in place 2");
 }
 
 #[test]
@@ -167,12 +167,12 @@ fn a_key_that_the_old_build_draws_may_differ_and_a_number_beside_it_may_not() {
     let project = project_with(REFACTORED);
     run(&project, "--seeds 0..60 --set habit=seals").exits(0).says("`event Sealed: the text`");
     edit(&project, REFACTORED | MISCOUNTS);
-    run(&project, "--seeds 0..60 --set habit=seals").exits(106).says("`event Sealed: the number in place 2`");
+    run(&project, "--seeds 0..60 --set habit=seals").exits(105).says("`event Sealed: the number in place 2`");
 }
 
 #[test]
 fn datagrams_to_one_address_that_change_places_are_not_green_even_if_their_order_is_drawn() {
-    gives([106; 2], SIGNS_OFF_BACKWARDS, "their order to one address");
+    gives(106, SIGNS_OFF_BACKWARDS, "their order to one address");
     run(&project_with(REFACTORED), "--seeds 0..60 --set habit=shuffles")
         .exits(106)
         .says("their order to one address");

@@ -74,6 +74,10 @@ impl Node for Reporter {
                 cx.emit(&Event::Stored { value: key });
                 cx.set_timer(millis(100), copies.into());
             }
+            "bytes" => {
+                let bytes = cx.random::<32>();
+                cx.emit(&Event::Tossed(bytes.into()));
+            }
             "coins" => cx.emit(&Event::Tossed(key.to_le_bytes().map(|it| it % 2).into())),
             _ => {
                 let digits = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/";
@@ -180,9 +184,10 @@ fn a_drawn_value_excuses_none_that_no_salt_reaches() {
 #[test]
 fn coins_and_short_keys_may_be_drawn_anew() {
     let project = project_with(DRAWS_MORE);
-    // Coins may fall as the old ones did, in another order or not, so no salt need show each of them to be drawn.
-    let coins = run(&project, "reporter --set form=coins");
-    assert!([0, 106].contains(&coins.status) && coins.all("change").is_empty(), "{coins:?}");
+    // A coin that a salt only seems to move within its list is not seen to be drawn, so some of 240 have no answer.
+    let coins = run(&project, "reporter --set form=coins").exits(106).says("draws `event Tossed: its order`");
+    assert_eq!(coins.last("summary")["twins"]["undecided"][0]["subject"], "event Tossed: the number");
+    run(&project, "reporter --set form=bytes").exits(0).says("`event Tossed: the number`");
     run(&project, "reporter --set form=base64").exits(0).says("draws `event Session");
 }
 

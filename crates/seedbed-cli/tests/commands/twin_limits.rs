@@ -24,6 +24,21 @@ const NOTICES_A_WATCHER: u8 = 16;
 const RELABELS: u8 = 32;
 /// It computes until its time is up if anyone asks for its log.
 const STALLS_IF_WATCHED: u8 = 64;
+/// It reports a new variant, which has the index that the old one had.
+const THROTTLES: u8 = 128;
+/// With both of these, its numbers are all the same.
+const DRAWS_NOTHING: u8 = REDRAWS | MISCOUNTS;
+
+#[derive(Debug, PartialEq, serde::Deserialize)]
+enum Answer {
+    Denied,
+}
+
+impl serde::Serialize for Answer {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_unit_variant("Answer", 0, if has(THROTTLES) { "Throttled" } else { "Denied" })
+    }
+}
 
 /// How many rounds it has, and how many numbers it publishes in the first.
 struct Drummer(u64, u32);
@@ -31,30 +46,31 @@ struct Drummer(u64, u32);
 impl Node for Drummer {
     type Config = (u64, u32);
     type Command = ();
-    type Event = ();
+    type Event = Answer;
 
-    fn boot(&(rounds, numbers): &Self::Config, cx: &mut Context<()>) -> Self {
+    fn boot(&(rounds, numbers): &Self::Config, cx: &mut Context<Answer>) -> Self {
         cx.set_timer(millis(1), 1);
         Self(rounds, numbers)
     }
 
-    fn on_datagram(&mut self, _: &mut Context<()>, _: SocketAddr, _: &[u8]) {}
+    fn on_datagram(&mut self, _: &mut Context<Answer>, _: SocketAddr, _: &[u8]) {}
 
-    fn on_timer(&mut self, cx: &mut Context<()>, round: u64) {
+    fn on_timer(&mut self, cx: &mut Context<Answer>, round: u64) {
         if has(REDRAWS) {
             cx.random::<8>();
         }
         for place in (0..self.1).filter(|_| round == 1) {
             let name =
                 String::from_iter(place.to_string().bytes().map(|digit| char::from(digit - b'0' + b'g')));
-            let number = u64::from(u32::from_le_bytes(cx.random())) + u64::from(has(MISCOUNTS));
+            let drawn = if has(REDRAWS) && has(MISCOUNTS) { 0 } else { u32::from_le_bytes(cx.random()) };
+            let number = u64::from(drawn) + u64::from(has(MISCOUNTS));
             cx.publish(&format!("nonce_{name}"), &number);
         }
         cx.send(cx.address(), &[], if has(RELABELS) { Extra } else { Beat });
         if round < self.0 {
             cx.set_timer(millis(1), round + 1);
         } else {
-            cx.emit(&());
+            cx.emit(&Answer::Denied);
             if has(ENDS_LOUDLY) {
                 cx.send(cx.address(), &[], Extra);
             }
@@ -66,7 +82,7 @@ impl Node for Drummer {
 struct Watcher(std::rc::Rc<std::cell::Cell<bool>>);
 
 impl seedbed::Wording<Drummer> for Watcher {
-    fn event_text(&self, (): &()) -> String {
+    fn event_text(&self, _: &Answer) -> String {
         if has(DIES_IF_WATCHED) {
             std::process::abort();
         }
@@ -107,6 +123,16 @@ fn a_difference_after_a_million_events_is_seen_and_a_redraw_hides_none_of_them()
 #[test]
 fn another_label_is_a_difference_although_the_hashes_are_equal() {
     run(&project_with(RELABELS), "").exits(106).says("more `datagram Extra`, less `datagram Beat`");
+}
+
+#[test]
+fn another_variant_is_a_difference_although_the_hashes_are_equal() {
+    run(&project_with(THROTTLES), "").exits(106).says("Throttled");
+}
+
+#[test]
+fn a_number_that_is_no_longer_drawn_is_not_excused() {
+    run(&project_with(DRAWS_NOTHING), "--set numbers=1").exits(106).says("value nonce_g");
 }
 
 #[test]

@@ -14,9 +14,7 @@ pub(super) struct Reach {
     pub runs: u64,
     pub outputs: u64,
     pub compared: u64,
-    /// The runs whose logs were equal. They list no families, and have compared all that they had.
-    equal_runs: u64,
-    /// For each family of outputs, the other runs that had it, and those of them in which it was compared.
+    /// For each family of outputs, the runs that list it, and those of them in which it was compared.
     families: BTreeMap<String, [u64; 2]>,
     /// For each subject that differed, whether every run that had it has excused it.
     subjects: BTreeMap<String, bool>,
@@ -31,7 +29,6 @@ impl Reach {
         self.runs += 1;
         self.outputs = self.outputs.saturating_add(twins.outputs);
         self.compared = self.compared.saturating_add(compared);
-        self.equal_runs += u64::from(twins.families.is_empty() && differences.is_empty());
         for (family, &is_compared) in &twins.families {
             let [runs, compared] = self.families.entry(family.clone()).or_default();
             (*runs, *compared) = (*runs + 1, *compared + u64::from(is_compared));
@@ -60,7 +57,6 @@ impl Reach {
     /// What lies behind its differences, unless that is little. `entry` is the id of one that could accept it.
     pub fn gap(&self, scenario: &str, entry: GroupId) -> Option<String> {
         let is_missed = |[runs, compared]: [u64; 2]| {
-            let compared = compared + self.equal_runs;
             runs >= RUNS_MIN && compared < RUNS_MIN && compared * FAMILY_DIVISOR < runs
         };
         let missed = self.families.iter().filter(|&(_, &runs)| is_missed(runs));

@@ -157,6 +157,10 @@ fn what_was_hardly_compared_is_a_gap() {
     assert!(
         gap(Twins { families, ..twins([meant.clone()]) }).unwrap().contains(", `event Evicted` was hardly")
     );
+    let hidden = Twins { families: [("event Evicted".into(), false)].into(), ..twins([meant.clone()]) };
+    let equal = Twins { compared: 100, ..twins([]) };
+    let halves = night(100, &[&meant], |number| if number < 50 { hidden.clone() } else { equal.clone() });
+    assert!(halves.gaps(100)[0].1.contains("`event Evicted` was hardly"));
     assert_eq!(night(100, &[], |_| twins([])).gaps(101)[0].1, "1 run had no twin");
 }
 

@@ -10,7 +10,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use seedbed_format::Difference;
 use seedbed_format::deed::{Output, Value};
 
-use super::naming::{family, joined};
+use super::naming::{family, joined, words_of_name};
 use super::pairing::Pairing;
 use super::tree::Tree;
 
@@ -103,7 +103,9 @@ pub(super) fn compare<'a>([old, new]: [&'a Output; 2], place: usize, leaves: &mu
                 walk.leaf(name, Way::Other, digest((place, part)), None);
             }
         }
-        (Output::Event(old), Output::Event(new)) | (Output::Value(_, old), Output::Value(_, new)) => {
+        (Output::Event(old), Output::Event(new)) => walk.values(old, new, place),
+        (Output::Value(name, old), Output::Value(_, new)) => {
+            walk.steps.extend(words_of_name(name).map(Step::Name));
             walk.values(old, new, place);
         }
         // Exits are paired by their whole texts.

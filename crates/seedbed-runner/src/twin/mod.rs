@@ -30,8 +30,8 @@ use seedbed_format::{
 
 use self::leaves::Way;
 use self::parting::Sighting;
-use self::salts::Inquiry;
-use self::streams::{Compared, side_by_side};
+use self::salts::Inquiries;
+use self::streams::{Compared, in_old_build, is_outside_the_run, replay_of, side_by_side};
 use crate::alarms::contradicts;
 use crate::build::Build;
 use crate::divergence::Execution;
@@ -43,6 +43,11 @@ use crate::tries::TRIES;
 
 /// The most memory that comparing two logs takes in the runner's own process, besides that of two attempts at once.
 pub const COMPARISON_BYTES: u64 = (2 * instants::WINDOW_BYTES + salts::PLACES_BYTES) as u64;
+
+/// One in so many runs with equal logs, of up to so many events, is streamed all the same. That shows which families of
+/// outputs such runs have, which an accepted difference may hide in the others.
+const SAMPLE_ONE_IN: u8 = 8;
+const SAMPLE_EVENTS_MAX: u64 = 100_000;
 
 /// How many characters a reason may have.
 const REASON_LENGTH_MAX: usize = 300;
@@ -182,18 +187,22 @@ impl Runner {
             old_failures: failures(&was).iter().map(|it| it.signature().group()).collect(),
             ..Twins::default()
         };
-        if was.log_hash == is.log_hash && was.labels.zip(is.labels).is_none_or(|(was, is)| was == is) {
+        let has_deeds = was.rules == is.rules && old.has_deeds() && self.has_deeds();
+        let is_equal =
+            was.log_hash == is.log_hash && was.labels.zip(is.labels).is_none_or(|(was, is)| was == is);
+        let is_sample = is.events <= SAMPLE_EVENTS_MAX && lot(run)[1].is_multiple_of(SAMPLE_ONE_IN);
+        if is_equal && !(is_sample && has_deeds) {
             let outputs = 2 * is.labels.map_or(is.datagrams, |labels| labels.outputs);
             return Ok(Twins { outputs, compared: outputs, is_whole: true, ..twins });
         }
-        if was.rules != is.rules || !old.has_deeds() || !self.has_deeds() {
+        if !has_deeds {
             let why = "the logs differ, and only builds of this release of seedbed can show how; compile the last good \
                        commit with this one";
             return Err(Error::Input(why.into()).into());
         }
 
         let own = [was, is];
-        let (Compared { mut parting, endings }, attempts, inquiry) =
+        let (Compared { mut parting, endings }, attempts, inquiries) =
             self.under_same_decisions(old, run, &own)?;
         if attempts[1].choices == Choices::Strategy {
             self.check_repeats(run, Execution::new("the run", &attempts[1], &own[1]), &endings[1])?;
@@ -211,20 +220,15 @@ impl Runner {
             let sighting = Sighting { time: endings[1].time, node, peer: None, index: endings[1].events };
             parting.note(sighting, "the other build's faults", [(format!("failure {check}"), Way::More)]);
         }
-        let excused = old.drawn(&attempts[0], inquiry).map_err(in_old_build)?;
-        let families = parting.families();
-        let mut differences = Vec::from_iter(parting.sightings);
-        differences.sort_by(|(one, at), (other, then)| {
-            (at.time, at.index, one).cmp(&(then.time, then.index, other))
-        });
+        let excused = inquiries.drawn([old, self], &attempts)?;
         Ok(Twins {
-            differences: differences.into_iter().map(|(difference, at)| (difference, at.index)).collect(),
+            differences: parting.differences(),
             is_whole: !parting.is_full,
             is_shuffled: parting.is_shuffled,
             excused,
             outputs: parting.outputs,
             compared: parting.compared,
-            families,
+            families: parting.families(),
             ..twins
         })
     }
@@ -292,17 +296,17 @@ impl Runner {
         old: &mut Self,
         run: &Run,
         own: &[Ending; 2],
-    ) -> Result<(Compared, [Attempt; 2], Inquiry), Error> {
+    ) -> Result<(Compared, [Attempt; 2], Inquiries), Error> {
         let plain = [(); 2].map(|()| Attempt::new(run.clone(), Choices::Strategy));
         let mut compare = |attempts: [Attempt; 2]| {
-            let mut inquiry = Inquiry::default();
+            let mut inquiries = Inquiries::default();
             let Compared { parting, endings: [was, is] } =
-                side_by_side([old, self], attempts.each_ref(), &mut |it| inquiry.ask(it))?;
+                side_by_side([old, self], attempts.each_ref(), &mut |it| inquiries.ask(it))?;
             let endings = [decided(was).map_err(in_old_build)?, decided(is)?];
-            Ok((Compared { parting, endings }, attempts, inquiry))
+            Ok((Compared { parting, endings }, attempts, inquiries))
         };
         if own[0].schedule != own[1].schedule {
-            let leader = usize::from(blake3::hash(&run.seed.to_le_bytes()).as_bytes()[0] % 2);
+            let leader = usize::from(lot(run)[0] % 2);
             let mut attempts = plain.clone();
             attempts[1 - leader] = replay_of(run, &own[leader]);
             // If it cannot follow, it is compared as far as its own decisions are the same.
@@ -314,10 +318,9 @@ impl Runner {
     }
 }
 
-/// The attempt that takes the decisions of `ending`.
-fn replay_of(run: &Run, ending: &Ending) -> Attempt {
-    let choices = ending.schedule.clone().map_or(Choices::Strategy, Choices::Recorded);
-    Attempt { horizon: ending.horizon(), ..Attempt::new(run.clone(), choices) }
+/// Bytes that the run's seed decides, and that nothing in the run depends on.
+fn lot(run: &Run) -> [u8; 32] {
+    blake3::hash(&run.seed.to_le_bytes()).into()
 }
 
 fn failures(ending: &Ending) -> &[Failure] {
@@ -333,28 +336,5 @@ impl JudgedRun {
     #[must_use]
     pub fn not_compared(self, error: &Error) -> Self {
         with_twin(self, Twin::NotCompared(error.to_string().chars().take(REASON_LENGTH_MAX).collect()))
-    }
-}
-
-/// Whether an error says nothing of the run: it was cancelled, or a build could not be used here.
-fn is_outside_the_run(error: &Error) -> bool {
-    matches!(
-        error,
-        Error::Cancelled
-            | Error::Protocol(..)
-            | Error::Unstartable(..)
-            | Error::Unusable(..)
-            | Error::Replaced(_)
-    )
-}
-
-fn in_old_build(error: Error) -> Error {
-    match error {
-        Error::Unfinished(mut why) => {
-            why.text = format!("on the last good build, {}", why.text);
-            Error::Unfinished(why)
-        }
-        error if is_outside_the_run(&error) => error,
-        other => Error::Input(format!("on the last good build: {other}")),
     }
 }

@@ -17,7 +17,7 @@ pub(super) fn family(output: &Output) -> (&'static str, &str) {
     match output {
         Output::Datagram(sent) => ("datagram", sent.kind.name()),
         Output::Event(value) => ("event", first_word(value.text())),
-        Output::Value(name, _) => ("value", first_word(name)),
+        Output::Value(name, _) => ("value", words_of_name(name).next().unwrap_or_default()),
         Output::Exit(text) => ("exit", first_word(text)),
     }
 }
@@ -36,7 +36,11 @@ pub(super) fn kind(output: &Output, nodes: &HashSet<String>) -> String {
     };
     // The log writes the number of a request as `req=17`.
     let mut seen = HashSet::from(["req"]);
-    let words = texts.into_iter().flat_map(words).filter(|&word| !nodes.contains(word) && seen.insert(word));
+    let own = Some(family(output).1).filter(|it| !it.is_empty());
+    let words = own
+        .into_iter()
+        .chain(texts.into_iter().flat_map(words))
+        .filter(|&word| !nodes.contains(word) && seen.insert(word));
     Vec::from_iter([family(output).0].into_iter().chain(words.take(KIND_WORDS_MAX))).join(" ")
 }
 
@@ -50,20 +54,24 @@ pub(super) fn noun(input: &Input) -> String {
 
 /// A story too takes the first word of an event to be its kind.
 fn first_word(text: &str) -> &str {
-    words(text).next().unwrap_or_default()
+    // A variant may have any digits.
+    let variant = words_of_name(text).next().filter(|_| text.starts_with(char::is_uppercase));
+    variant.or_else(|| words(text).next()).unwrap_or_default()
+}
+
+/// The words of a value's name, which may have digits. Numbers and keys are none.
+pub(super) fn words_of_name(name: &str) -> impl Iterator<Item = &str> {
+    let is_inside = |character: char| character.is_alphanumeric() || matches!(character, '_' | '.' | '-');
+    name.split(move |character| !is_inside(character)).map(|it| it.trim_matches('.')).filter(|token| {
+        let is_hex = token.len() >= HEX_DIGITS_MIN && token.bytes().all(|byte| byte.is_ascii_hexdigit());
+        token.starts_with(char::is_alphabetic) && token.chars().count() <= WORD_LENGTH_MAX && !is_hex
+    })
 }
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
-    let is_inside = |character: char| character.is_alphanumeric() || matches!(character, '_' | '.' | '-');
-    text.split(move |character| !is_inside(character)).map(|it| it.trim_matches('.')).filter(|it| is_word(it))
-}
-
-fn is_word(token: &str) -> bool {
-    let is_hex = token.len() >= HEX_DIGITS_MIN && token.bytes().all(|byte| byte.is_ascii_hexdigit());
-    // The name of a type or a variant may have digits, as `V4` and `Ipv6Addr` do.
-    let is_name = || token.starts_with(char::is_uppercase) && token.matches(char::is_numeric).count() == 1;
-    token.starts_with(char::is_alphabetic)
-        && token.chars().count() <= WORD_LENGTH_MAX
-        && !is_hex
-        && (!token.contains(char::is_numeric) || is_name())
+    words_of_name(text).filter(|word| match word.matches(char::is_numeric).count() {
+        0 => true,
+        // The name of a type or a variant may have a digit, as `V4` and `Ipv6Addr` do.
+        digits => digits == 1 && word.starts_with(char::is_uppercase),
+    })
 }

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
-use seedbed_format::deed::Input;
+use seedbed_format::deed::{Input, Output};
 use seedbed_format::{Difference, NodeId, VirtualTime};
 
 use super::instants::{Instant, Moments};
@@ -43,6 +43,8 @@ pub(super) struct Differing<'a> {
     pub time: VirtualTime,
     pub node: NodeId,
     pub leaves: &'a [Leaf<'a>],
+    /// The outputs of the old build, and those of the new.
+    pub outputs: [&'a [Output]; 2],
     /// Whether the node has drawn other random words by then, or has had another payload from one that had.
     pub has_other_draws: bool,
 }
@@ -52,6 +54,8 @@ pub(super) struct Differing<'a> {
 pub(super) struct Parting {
     /// The distinct differences, each where it first shows.
     pub sightings: HashMap<Difference, Sighting>,
+    /// The same, as they were found.
+    found: Vec<Difference>,
     /// Whether there was no room for one.
     pub is_full: bool,
     pub is_shuffled: bool,
@@ -64,8 +68,8 @@ pub(super) struct Parting {
     families: BTreeMap<&'static str, BTreeMap<String, bool>>,
     /// How many differences it may list.
     room: usize,
-    /// The leaves that are listed.
-    leaves: HashSet<(String, Way)>,
+    /// The leaves that are listed, each with its occasion.
+    leaves: HashSet<(String, String, Way)>,
     /// Since when each node [has other draws](Differing::has_other_draws).
     redrawn_at: HashMap<NodeId, VirtualTime>,
     surpluses: BTreeMap<NodeId, Surplus>,
@@ -116,6 +120,14 @@ impl Parting {
             parting.note(sighting, &occasion, kinds.into_iter().map(|(kind, net)| (kind, way(net))));
         }
         Ok(parting)
+    }
+
+    /// See [`Twins::differences`](seedbed_format::Twins::differences). The first votes, so those of one instant keep the order of
+    /// their leaves. Any order by their ways would make a list of random numbers lean.
+    pub fn differences(&self) -> Vec<(Difference, u64)> {
+        let mut found = Vec::from_iter(self.found.iter().map(|it| (it, self.sightings[it])));
+        found.sort_by_key(|(_, at)| (at.time, at.index));
+        found.into_iter().map(|(difference, at)| (difference.clone(), at.index)).collect()
     }
 
     /// See [`Twins::families`](seedbed_format::Twins::families).
@@ -170,14 +182,15 @@ impl Parting {
         self.is_shuffled |= likeness.is_shuffled;
         // Each is a difference by itself, so that a random number does not disguise one that means something.
         for Leaf { subject, way, .. } in &likeness.leaves {
-            let leaf = (subject.clone(), way.clone());
-            if !self.is_full && self.leaves.insert(leaf.clone()) {
-                self.note(sighting(), &new.occasion(), [leaf]);
+            let occasion = new.occasion();
+            if !self.is_full && self.leaves.insert((occasion.clone(), subject.clone(), way.clone())) {
+                self.note(sighting(), &occasion, [(subject.clone(), way.clone())]);
             }
         }
         if !likeness.leaves.is_empty() {
             let has_other_draws = self.redrawn_at.contains_key(&node);
-            on_leaves(Differing { time, node, leaves: &likeness.leaves, has_other_draws });
+            let outputs = [&old.outputs[..], &new.outputs];
+            on_leaves(Differing { time, node, leaves: &likeness.leaves, outputs, has_other_draws });
         }
         if likeness.is_reordered {
             self.note(sighting(), &new.occasion(), [(ORDER.into(), Way::Other)]);
@@ -214,7 +227,10 @@ impl Parting {
             match self.sightings.get_mut(&difference) {
                 Some(first) if sighting.index < first.index => *first = sighting,
                 Some(_) => {}
-                None if has_room => _ = self.sightings.insert(difference, sighting),
+                None if has_room => {
+                    self.found.push(difference.clone());
+                    self.sightings.insert(difference, sighting);
+                }
                 None => self.is_full = true,
             }
         }

@@ -2,12 +2,12 @@
 
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread;
+use std::time::Duration;
 
 use seedbed_format::log::Filter;
 use seedbed_format::protocol::Version;
-use seedbed_format::{Attempt, Conclusion, Ending, Twins, Until, VirtualTime};
+use seedbed_format::{Attempt, Choices, Conclusion, Ending, Run, Twins, Until, VirtualTime};
 
-use super::in_old_build;
 use super::instants::{Moments, Piece, WINDOW_BYTES};
 use super::parting::{Differing, Parting};
 use crate::error::Error;
@@ -61,4 +61,38 @@ impl Runner {
         _ = to.send(Piece::End(if has_given_up { VirtualTime::NEVER } else { ending.time }));
         Ok(ending)
     }
+}
+
+/// The attempt that takes the decisions of `ending`.
+pub(super) fn replay_of(run: &Run, ending: &Ending) -> Attempt {
+    let choices = ending.schedule.clone().map_or(Choices::Strategy, Choices::Recorded);
+    Attempt { horizon: ending.horizon(), ..Attempt::new(run.clone(), choices) }
+}
+
+/// Whether an error says nothing of the run: it was cancelled, or a build could not be used here.
+pub(super) fn is_outside_the_run(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Cancelled
+            | Error::Protocol(..)
+            | Error::Unstartable(..)
+            | Error::Unusable(..)
+            | Error::Replaced(_)
+    )
+}
+
+pub(super) fn in_old_build(error: Error) -> Error {
+    match error {
+        Error::Unfinished(mut why) => {
+            why.text = format!("on the last good build, {}", why.text);
+            Error::Unfinished(why)
+        }
+        error if is_outside_the_run(&error) => error,
+        other => Error::Input(format!("on the last good build: {other}")),
+    }
+}
+
+/// When an attempt is to give up, if all that happens at `time` is wanted.
+pub(super) fn just_after(time: VirtualTime) -> VirtualTime {
+    time + Duration::from_nanos(1)
 }

@@ -397,3 +397,26 @@ fn a_moment_that_does_not_fit_the_window_is_not_compared() {
     assert!(compare([&log(1), &log(1)], terms, &mut |_| {}).is_ok());
     assert!(compare([&log(0), &log(0)], terms, &mut |_| {}).is_err());
 }
+
+#[test]
+fn a_leaf_is_listed_for_each_occasion_and_in_the_order_of_its_instant() {
+    let log = |tree| [emit(1, 0, tree), deliver(2, 1, 0, "Ask"), emit(2, 0, tree)];
+    assert_eq!(differences(&log("Lease(30)"), &log("Lease(60)")).len(), 2);
+    for (new, is_more) in [("Key([6, 4])", true), ("Key([4, 6])", false)] {
+        let found = parting(&[emit(1, 0, "Key([5, 5])")], &[emit(1, 0, new)]).differences();
+        assert_eq!(found[0].0.more["event Key: the number"], is_more);
+    }
+}
+
+#[test]
+fn each_word_of_a_name_is_in_its_subject_with_its_digits() {
+    for (name, expected) in [
+        ("ipv6_peers", "ipv6_peers: the number"),
+        ("peers inbound", "peers: the number after inbound"),
+        ("peer 17", "peer: the number"),
+    ] {
+        let log = |tree| [(1, 0, Act::Did(Output::Value(name.into(), value(tree))))];
+        assert_eq!(differences(&log("4"), &log("5")), [format!("on a timer, more `value {expected}`")]);
+    }
+    assert_eq!(differences(&[], &[emit(1, 0, "Http500")]), ["on a timer, more `event Http500`"]);
+}

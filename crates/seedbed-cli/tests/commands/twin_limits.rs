@@ -86,9 +86,6 @@ impl seedbed::Wording<Drummer> for Watcher {
         if has(DIES_IF_WATCHED) {
             std::process::abort();
         }
-        while has(STALLS_IF_WATCHED) {
-            std::hint::spin_loop();
-        }
         self.0.set(true);
         "Done".into()
     }
@@ -103,6 +100,11 @@ fn drummer(sim: &mut Sim<Drummer>) -> Outcome {
         sim.start(&format!("n{number}"), config);
     }
     sim.run_for(millis(rounds) + secs(1))?;
+    // Virtual time must go on, or a busy machine would take the attempt for one that hangs.
+    if has(STALLS_IF_WATCHED) && is_watched.get() {
+        sim.start("endless", (u64::MAX, 0));
+        sim.run_for(secs(1_000_000))?;
+    }
     sim.check("is-not-watched", !(has(NOTICES_A_WATCHER) && is_watched.get()))
 }
 

@@ -65,6 +65,8 @@ A lease would rest on the clock of a machine that may have been paused. Refusing
 
 ## What is left
 
+- A disk is left behind only if it last ran in this very place. So a replaced machine with a new host name, or with data of 0.6.0, is let in if every file leads to it (OE1, OE2).
+- A rank leaves a disk behind although its holder never rejoined, so a start on a wrong, empty directory makes the true one refused until `accept_loss` is set (OE3).
 - A place is a digest of the machine's id, its host name and the data's path. A clone with all three the same is taken for a restart, and only the checks of addresses stand in its way.
 - If every file leads to the replaced machine, and no disk knows of its successor, that is a restart on an old disk ([K41](bugs/K41-every-copy-is-old.md)). The model stops there.
   It also does not count the disk of a replaced machine that has its address back, until that has rejoined: its successor was accepted, so that one's disk is the coordinator's.

@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** A process takes a rank only after the peers that it needs have reached it, and each checks again when it is surveyed. A disk that a move has left behind takes none, even if every file leads to it. See [the rules](../replaced-processes.md).
 
+If every file leads to a machine that has a new host name, or data of 0.6.0, it is still let in (OE1, OE2). A start on a wrong, empty directory now leaves the true one refused (OE3).
+
 **Cost.** A replacement waits for every file that it needs. Moving back needs an empty directory.
 
 **Test.** `a_process_that_only_one_file_leads_to_takes_no_rank`, `a_replaced_machine_that_takes_its_address_back_is_refused` and `a_coordinator_moves_back_on_an_empty_directory_or_if_the_loss_is_accepted`.

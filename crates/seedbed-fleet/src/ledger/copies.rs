@@ -3,19 +3,16 @@
 //! Under 0.2.0 one log entry could be refused by some coordinators and accepted by others. No later release does that, but
 //! nothing in the log mends it. So each process compares its sweeps with each peer's, once, before it answers a read.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
-use tokio::sync::SetOnce;
 use tokio::time::sleep;
 
-use super::command::Refusal;
-use super::machine::view::{LedgerView, QueryError};
+use super::inventory::{Comparisons, Inventory};
+use super::machine::view::LedgerView;
 use super::peers::{PeerError, PeerReply, PeerRequest};
-use super::record::{Position, SweepId};
+use super::record::Position;
 use super::replica::Replica;
 use super::snapshot;
 use super::status::LedgerPhase;
@@ -25,50 +22,6 @@ use crate::wire::CoordinatorId;
 
 const APPLY_INTERVAL: Duration = Duration::from_millis(10);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The sweeps of one state, and how many verdicts each has.
-#[derive(Serialize, Deserialize)]
-pub struct Inventory {
-    position: Position,
-    sweeps: Vec<(SweepId, u64)>,
-}
-
-impl Inventory {
-    pub fn of(state: &StateStore) -> Result<Inventory, StoreError> {
-        let state = state.view();
-        let view = LedgerView::new(state.rows());
-        let sweeps = match view.sweeps() {
-            Ok(sweeps) => sweeps.iter().map(|sweep| (sweep.id, sweep.totals.saved())).collect(),
-            Err(QueryError::Store(error)) => return Err(error),
-            Err(QueryError::Refused(refusal)) => unreachable!("a list is never refused: {refusal}"),
-        };
-        Ok(Inventory { position: view.position()?, sweeps })
-    }
-
-    /// Whether `state`, which has applied at least as much, has each of these sweeps with as many verdicts, or has deleted it.
-    fn is_within(&self, state: &StateStore) -> Result<bool, StoreError> {
-        let state = state.view();
-        let view = LedgerView::new(state.rows());
-        for &(id, verdicts) in &self.sweeps {
-            match view.sweep(id) {
-                Ok(sweep) if sweep.totals.saved() >= verdicts => {}
-                Err(QueryError::Refused(Refusal::Deleted(_))) => {}
-                Err(QueryError::Store(error)) => return Err(error),
-                _ => return Ok(false),
-            }
-        }
-        Ok(true)
-    }
-}
-
-/// How far one process has come with its comparisons.
-#[derive(Default)]
-pub struct Comparisons {
-    /// The peers from which it has nothing to take.
-    done: Mutex<BTreeSet<CoordinatorId>>,
-    /// Set once it has asked all the others, and has taken what it could.
-    pub tried: SetOnce<()>,
-}
 
 /// Completes with a peer's state that has all that this one has and more, for [`install`].
 pub async fn until_one_is_fuller(replica: &Replica, store: &Arc<Store>) -> Arc<StateStore> {

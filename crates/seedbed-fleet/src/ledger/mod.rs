@@ -23,7 +23,7 @@
 //! | `incarnation`, `replica` | What a running coordinator keeps in memory |
 //! | `rejoin` | Catching up before voting, so that an empty or old disk is harmless |
 //! | `roll_call` | Asking the peers how they are, and making way for a better leader |
-//! | `copies` | Mending a state that differs from a peer's |
+//! | `inventory`, `copies` | Mending a state that differs from a peer's |
 //! | `serve` | Answers to other coordinators |
 //! | `upkeep`, `lifecycle` | Periodic maintenance, starting, and recovering from disk failures |
 //! | `backup` | Saving the state in a file, and founding a new cluster on it |
@@ -42,6 +42,7 @@ mod forks;
 pub(crate) mod handle;
 mod history;
 mod incarnation;
+mod inventory;
 mod lifecycle;
 mod machine;
 mod peers;

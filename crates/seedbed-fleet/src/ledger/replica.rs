@@ -8,10 +8,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::command::{Command, CommandResult, Refusal, WRITE_BYTES_MAX};
 use super::config::LedgerConfig;
-use super::copies::Comparisons;
 use super::disk_space::DiskSpace;
 use super::fit::LatestCopy;
 use super::incarnation::Incarnation;
+use super::inventory::Comparisons;
 use super::peers::Peers;
 use super::raft::Raft;
 use super::ranks::Place;

@@ -12,11 +12,12 @@ use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use tokio::time::{Instant, timeout};
 
-use super::copies::{Inventory, until_applied};
+use super::copies::until_applied;
 use super::fit::{CopyRoom, FollowerRoom, room_for_a_backlog};
 use super::forks::{Finding, named_entries};
 use super::history::contradicts;
 use super::incarnation::Incarnation;
+use super::inventory::Inventory;
 use super::peers::{Admission, PeerError, PeerReply, PeerRequest, Stamped};
 use super::raft::Raft;
 use super::raft_types::{AppendRequest, LogId, MESSAGE_BYTES, Types, Vote};

@@ -21,14 +21,13 @@ use self::file::{BackupReader, BackupWriter, parent_of};
 use super::backup_offer::BackupOffer;
 use super::command::Command;
 use super::config::{DAY, LedgerSettings};
-use super::disk_space::LEDGER;
 use super::machine::view::LedgerView;
 use super::peers::within;
 use super::raft_types::{MESSAGE_BYTES, Proposal, RaftEntry, founding_entry};
 use super::record::{Retention, Sweep};
 use super::snapshot::receive_rows;
-use super::store::Store;
 use super::store::state::StateStore;
+use super::store::{Store, has_this_format};
 use super::store_error::StoreError;
 use super::stored::storable::Storable;
 use crate::abandoned::{remove_abandoned, temporary_directory};
@@ -80,7 +79,8 @@ pub async fn back_up(endpoint: &Endpoint, path: &Path) -> anyhow::Result<u64> {
 pub fn back_up_stopped(config: &CoordinatorConfig, path: &Path) -> anyhow::Result<u64> {
     ensure!(!path.exists(), "{} exists already; choose another name", path.display());
     let data = config.data.display();
-    ensure!(config.data.join(LEDGER).is_dir(), ConfigError::new(&config.data, "it holds no ledger"));
+    let problem = "it holds no ledger of this release; back an earlier release's cluster up while that runs";
+    ensure!(has_this_format(&config.data)?, ConfigError::new(&config.data, problem));
     let store = Store::open(&config.data, &config.cluster.identity(), Default::default(), Default::default())
         .with_context(|| format!("cannot open {data}; if its coordinator is running, leave out `--data`"))?;
     let (state, copy, log) = (store.state(), store.new_generation()?, store.log.view()?);

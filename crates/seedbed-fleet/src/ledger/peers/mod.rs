@@ -18,10 +18,10 @@ use tokio::time::Instant;
 
 use self::fencing::Fencing;
 pub use self::fencing::{AddressCheck, Admission};
-use super::copies::Inventory;
 use super::disk_space::DiskSpace;
 use super::fit::{CopyRoom, FollowerRoom};
 use super::history::Lineage;
+use super::inventory::Inventory;
 use super::raft_types::{
     AppendRequest, LogId, RaftEntry, TransferRequest, TransferResponse, Vote, VoteRequest, VoteResponse,
     payload_bytes,

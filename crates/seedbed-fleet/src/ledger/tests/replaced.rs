@@ -230,6 +230,11 @@ async fn a_replaced_majority_says_what_it_has_saved_and_that_can_be_restored() {
     let layout = Layout { coordinators: vec!["127.0.0.1:0".into()] };
     let restored = restore(&backup, &restored, &layout, &Default::default()).unwrap();
     assert_eq!(restored.sweeps[0].totals.saved(), 20);
+
+    // Opening the data of an earlier release would upgrade it. Format 4 had no such file.
+    std::fs::remove_file(config.data.join("ledger/log/owner")).unwrap();
+    let refusal = back_up_stopped(&config, &backup.with_extension("again")).unwrap_err();
+    assert!(refusal.to_string().contains("earlier release"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -17,4 +17,4 @@ A leader also answers without a sweep whose only holder it has not yet reached.
 
 **Cost.** A list of the sweeps from each peer, at each start.
 
-**Test.** `a_copy_that_refused_a_sweep_which_the_others_took_comes_to_hold_it`, which plants the difference, and was an expected failure.
+**Test.** `a_copy_that_refused_a_sweep_which_the_others_took_comes_to_hold_it`, which plants the difference. What is left is the expected failure `ledger/copies-stay-different.py`.

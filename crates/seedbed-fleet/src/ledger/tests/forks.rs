@@ -150,3 +150,27 @@ async fn a_copy_that_refused_a_sweep_which_the_others_took_comes_to_hold_it() {
     cluster.save(1..2).await;
     cluster.assert_saved(3, 2).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it shows an open bug, and `tests/open-bugs/expect AA26` runs it"]
+async fn copies_that_each_took_another_sweep_come_to_hold_both() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..1).await;
+    for (id, sweep) in [(1, SweepId(8)), (2, SweepId(8)), (3, SweepId(9))] {
+        cluster.assert_saved(id, 1).await;
+        let store = cluster.ledger(id).store();
+        let incarnation = cluster.ledger(id).changes().borrow().incarnation;
+        let write = Proposal { incarnation, commands: vec![super::submit(sweep, super::spec(), 1)].encode() };
+        let entry =
+            RaftEntry { log_id: store.applied().unwrap().unwrap(), payload: EntryPayload::Normal(write) };
+        store.state().apply(&[entry]).unwrap();
+    }
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+        cluster.start(id);
+        cluster.assert_saved(id, 1).await;
+    }
+
+    let read = cluster.ask(async |leader| leader.read(Position::default(), |view| view.sweeps()).await);
+    assert_eq!(read.await.unwrap().0.len(), 3, "the copies still differ");
+}

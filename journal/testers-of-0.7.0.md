@@ -24,3 +24,20 @@ A real kill for lack of memory was not tried, since the tester had no control gr
 - A bad page of data, or a bad sector under `seedbed run`, may give a `fail` verdict.
 - An alarm that waits behind verdicts on a full disk is not reported, so `cancel` may give 106 in place of 100.
 - `cluster backup` says nothing when it begins again.
+
+## On the fixes
+
+Each of these read a group of fixes, tried to break it for about 25 minutes, and was the second reader of its changed tests.
+
+| Fixes | Finds | What held | Changed tests |
+| --- | --- | --- | --- |
+| Twin runs, clocks, loops and compressed files (16920a63) | OD1 to OD7, all in twin runs | A scenario's clocks. No sweep of an endless loop was green. 400 files had the same bytes with one job and four | Counting an equal run as having compared every kind was not justified (OD1). The test of coins was looser. The rest were as strict, or justified |
+| The ledger (a6f0239b) | OE1 to OE6 | The scripts of DN1 to DN3, DA1, DA2 and NG11, though DA1's now ends before the old process wakes. Upgrading and restoring 0.6.0's data. Three random runs of faults | The operation `retire` and the model's shortcuts were weaker, and a test of a predecessor's clock was narrowed. The rest were as strict, or justified by the end of retirement |
+
+### Their leads
+
+- Under `preempt`, a short run of an endless loop can pass, since it is stalled nearly throughout.
+- Twin runs do not see a datagram's time to live, and the log's hash lacks its source's IP address. An added timer changes the draws without changing their number, so DB1 may be wider than it says.
+- A forgotten, higher rank from another place makes a sound successor exit. So may a process that is killed before it has stored a rank that it has published.
+- `copies::lacks` waits without a limit for a peer's position, and reads wait for it.
+- `accept_loss`, if it is left in a file, turns the rule of places off in silence.

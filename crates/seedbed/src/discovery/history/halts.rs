@@ -10,15 +10,6 @@ use std::time::Duration;
 /// It then takes under 4% of any such timeout.
 const LIGHT_WORK: u32 = 50;
 
-#[derive(Default)]
-pub(super) struct Halts {
-    /// When enough time will have passed for all its work so far to be that share of it.
-    rested_at: VirtualTime,
-    /// When the sleep began from which it has yet to wake.
-    asleep_since: Option<VirtualTime>,
-    sleeps: Vec<Range<VirtualTime>>,
-}
-
 impl Member {
     /// Whether `later` is at most `span` after `earlier` on the clock of its timers, which stands still during a sleep.
     pub(super) fn is_within(&self, earlier: VirtualTime, span: Duration, later: VirtualTime) -> bool {

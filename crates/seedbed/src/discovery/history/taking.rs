@@ -5,20 +5,12 @@
 //! or once the wire proves that it has or should have.
 
 use super::Member;
-use super::requests::{Lookup, Question, Request};
+use super::requests::{Lookup, Question, Request, Untaken};
 use super::seen_requests::SeenRequest;
 use crate::discovery::observation::canonical;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{PeerTag, RecordTags, Reply};
+use seedbed_node::discovery::{PeerTag, RecordTags};
 use std::net::SocketAddr;
-
-/// A whole reply that its lookup was waiting for.
-pub(crate) struct Untaken {
-    pub(super) request: Request,
-    pub(super) reply: Reply,
-    /// When it arrived, on the node's unpaused clock.
-    pub(super) arrived_at: VirtualTime,
-}
 
 impl Lookup {
     /// Whether its table or a reply has named this peer, even one that it has yet to take.

@@ -33,6 +33,9 @@ Each of these read a group of fixes, tried to break it for about 25 minutes, and
 | --- | --- | --- | --- |
 | Twin runs, clocks, loops and compressed files (16920a63) | OD1 to OD7, all in twin runs | A scenario's clocks. No sweep of an endless loop was green. 400 files had the same bytes with one job and four | Counting an equal run as having compared every kind was not justified (OD1). The test of coins was looser. The rest were as strict, or justified |
 | The ledger (a6f0239b) | OE1 to OE6 | The scripts of DN1 to DN3, DA1, DA2 and NG11, though DA1's now ends before the old process wakes. Upgrading and restoring 0.6.0's data. Three random runs of faults | The operation `retire` and the model's shortcuts were weaker, and a test of a predecessor's clock was narrowed. The rest were as strict, or justified by the end of retirement |
+| Known and fixed (5488973a) | OF1 and OF2 | DM7, DF1, DM3, DB4, and DA3 across a restart. Listing the printed ids made the same runs green. It did not run DM1, DM2, DM4, DF3 or DB5 | It also read those of the simulator, the kits and the formats. DH3's excuse has no case that must still fail, and a test's listener ignores more errors than it need. The rest were as strict, or justified |
+
+No tester has tried the fixes of the kits, those of twin runs on a fleet, of DB6 and DO15, or any fix of a find on this page. Nobody has read the tests that those changed, but for the kits' first ones.
 
 ### Their leads
 

@@ -96,6 +96,17 @@ struct Progress {
     term: u64,
     applied: u64,
     purged: u64,
+    phase: Option<Phase>,
+}
+
+#[derive(Clone, Copy, Debug, Deserialize)]
+#[serde(untagged)]
+enum Phase {
+    WaitsForPeers {
+        #[serde(rename = "Surveying")]
+        _peers: serde::de::IgnoredAny,
+    },
+    Other(serde::de::IgnoredAny),
 }
 
 impl<'a> Cluster<'a> {
@@ -274,6 +285,14 @@ impl<'a> Cluster<'a> {
         let mut process = self.running.borrow_mut().remove(&worker).context("it is not running")?;
         process.signal(Signal::TERM)?;
         self.patiently("the worker to drain", process.succeeded()).await
+    }
+
+    /// Waits until a coordinator says that it cannot rejoin without some peer.
+    pub async fn waits_for_peers(&self, coordinator: Party) -> Result<()> {
+        self.until_status("a coordinator to wait for its peers", &[coordinator], |statuses| {
+            matches!(statuses[&coordinator].ledger?.phase?, Phase::WaitsForPeers { .. }).then_some(())
+        })
+        .await
     }
 
     /// Partitions the network.

@@ -81,8 +81,11 @@ impl Operation {
                 cluster.pause(&followers[..1])?;
                 cluster.kill(&followers[1..2]).await?;
                 cluster.start(&followers[1..2])?;
-                let _stays_paused = cluster.replace(followers[0])?;
+                cluster.waits_for_peers(followers[1]).await?;
+                let mut old = cluster.replace(followers[0])?;
                 cluster.progress().await?;
+                old.signal(rustix::process::Signal::CONT)?;
+                cluster.patiently("the replaced process to exit", old.ended()).await?;
             }
             Self::Backup => back_up(cluster).await?,
             Self::CancelAndDelete => cancel_and_delete(cluster).await?,

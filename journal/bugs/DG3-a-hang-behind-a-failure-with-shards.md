@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The server says when it begins again (`Reply::Again`), and only the last execution counts. The extra time after a failure still grows with both executions, so such a run takes longer than on one core.
 
-**Test.** `a_hang_is_one_in_an_attempt_that_was_executed_again`. The whole case rests on seconds of real time, so it is not among the tests.
+**Test.** `a_hang_is_one_in_an_attempt_that_was_executed_again`. The whole case rests on seconds of real time, so it is not among the tests. Run by itself, it now gives 100 on two cores as on one, in 583 s against 349 on a busy machine.

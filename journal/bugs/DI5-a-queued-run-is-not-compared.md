@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** The only failure carries it too, so the ledger compares every failing run's earlier executions with its verdict. That costs one more alarm for each run with one failure.
 
-**Test.** `the_alarms_of_a_queued_run_with_one_failure_contradict_another_log_behind_it`. It was not run without the fix.
+**Test.** `the_alarms_of_a_queued_run_with_one_failure_contradict_another_log_behind_it`. It was not run without the fix. The tester's case on real workers, which was green, now gives 107.

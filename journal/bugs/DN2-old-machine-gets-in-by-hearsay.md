@@ -1,6 +1,6 @@
 # DN2. An old machine that boots again gets in by hearsay
 
-Status: fixed
+Status: open
 
 **Found by** a tester, a model, in 0.6.0.
 
@@ -15,3 +15,5 @@ If every file leads to a machine that has a new host name, or data of 0.6.0, it 
 **Cost.** A replacement waits for every file that it needs. Moving back needs an empty directory.
 
 **Test.** `a_process_that_only_one_file_leads_to_takes_no_rank`, `a_replaced_machine_that_takes_its_address_back_is_refused` and `a_coordinator_moves_back_on_an_empty_directory_or_if_the_loss_is_accepted`.
+
+**What is left.** Its own case is right. But a replaced machine with a new host name (OE1), or with data of 0.6.0 (OE2), still gets in. Naming the disk in place of its place is left to try.

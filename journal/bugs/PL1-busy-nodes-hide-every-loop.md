@@ -1,6 +1,6 @@
 # PL1. `allow_busy_nodes` hides every loop
 
-Status: fixed
+Status: open
 
 **Found by** a second reader of the tests, a model. Class: wrong pass. It was a regression of [the new rules for loops](../busy-time-and-returns.md), and was in no release.
 
@@ -12,3 +12,5 @@ Status: fixed
 `set_busy_bound` with a whole second declares that. A loop that polls, yields or waits for another thread in each round, looks like the declared work, and the manual's limits say so. A stall or slow blocks do not count as listening.
 
 **Test.** `busy_loops::a_node_that_is_declared_busy_must_still_listen_with_each_thread` in the canaries. It was not run without the fix, but `a_bound_of_a_second_lets_a_busy_node_spin` shows one of its loops passing under the old rule.
+
+**Left to try.** Declare it for one thread, and not for whole nodes.

@@ -193,8 +193,8 @@ fn replaced(by: Option<CoordinatorId>) -> String {
     match by {
         Some(by) => format!("coordinator {by} reaches another one at its address"),
         None => "since its data was last used, this coordinator has been started on another machine or directory. Start \
-                 that one instead. To move back, start this one on an empty directory, or if the other's data is lost for \
-                 good, set `accept_loss = true` under [ledger] until it follows"
+                 that one instead. To move back, keep this data, and start this one on an empty directory. If the other never held \
+                 any, as after a mistyped path, or its data is lost for good, set `accept_loss = true` under [ledger] until it follows"
             .into(),
     }
 }

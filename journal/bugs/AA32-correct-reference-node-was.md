@@ -1,6 +1,6 @@
 # AA32. No whole night of the reference node has been green
 
-Status: fixed
+Status: open
 
 Found in 0.4.0 by a reader of the project's journal of bugs and its manual. Its class is model-labelled.
 
@@ -22,3 +22,5 @@ The price is that, early in the tail, a node whose results are full passes with 
 **Test.** `until_a_refresh_is_due_a_full_result_may_be_of_the_wrong_group` fails without the fix.
 
 The excuse was then narrowed to nodes that no node of the result holds. [The next whole night](../a-night-with-shards.md) was green. That rare false alarms may remain is K36.
+
+**Left to try.** Repeat the excused lookups after a refresh.

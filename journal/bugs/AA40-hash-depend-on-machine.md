@@ -1,6 +1,6 @@
 # AA40. A hash can depend on the machine: uninitialised memory, system libraries, generated code. No Intel processor was tried
 
-Status: limit
+Status: open
 
 Found in 0.4.0 by a reader of the project's journal of bugs and its manual, a model. Class: wrong failure. The trigger is rare.
 
@@ -18,3 +18,5 @@ The test is `a_log_that_differs_beside_another_library_is_that_of_another_build`
 A fleet that compares two whole verdicts of one run does not look at the libraries. No Intel processor was tried.
 
 **Case.** `tests/open-bugs/AA40/system-library.sh` still gets two hashes from one digest and seed.
+
+**Left to try.** Let the comparison of two verdicts look at libraries, and try an Intel processor.

@@ -1,6 +1,6 @@
 # AI6. One slow follower keeps the leader from purging its log
 
-Status: fixed
+Status: open
 
 **Found by** a tester of the ledger and its store.
 
@@ -19,3 +19,5 @@ A backup and the copy of a coordinator that rejoins are never in vain, so they g
 In the tester's case the leader took at most 588 MiB in one run before the second fix, and 461 MiB in one after it. So that case alone shows little, and the second test below forces the long snapshot.
 
 **Test.** `a_slow_follower_does_not_keep_the_leader_from_purging_its_log`, which failed before the first fix, and `a_snapshot_for_a_slow_follower_does_not_keep_deleted_builds_on_the_leaders_disk`, which fails if no snapshot is given up.
+
+**Left to try.** Begin the copy again when room is short.

@@ -1,6 +1,6 @@
 # EA7. A `reset_connections` that finds nothing passes if another file has one with the same line number
 
-Status: fixed
+Status: open
 
 **Found by** a tester of the fixes, a model. Class: small.
 
@@ -17,3 +17,5 @@ A gap in HS1's fix (846588e8). The build before it has no such demand, and passe
 A call that no run reaches passed too. That claim is withdrawn: the manual now speaks of a call that is reached. Demanding the others would turn every scenario red that resets only under some parameter.
 
 **Test.** `each_reset_has_a_demand_whose_name_has_no_line_and_whose_advice_has`.
+
+**Left to try.** Demand it as a goal.

@@ -1,6 +1,6 @@
 # GF1. A full follower stays out while the ledger would fit only in place of its own copy
 
-Status: limit
+Status: open
 
 **Found by** the developer who fixed [BE4](BE4-full-follower.md), a model.
 
@@ -14,3 +14,5 @@ verdict by the time the copy is cut short, and the ledger promises to keep a ver
 the difference would help where that is small, and leave the rest as it is.
 
 **Test.** The expected failure `ledger/state-fits-only-in-place.py`.
+
+**Left to try.** Copy only the difference.

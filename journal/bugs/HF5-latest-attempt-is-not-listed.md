@@ -1,6 +1,6 @@
 # HF5. An attempt that began a moment before its worker and the leader vanished may not be listed
 
-Status: limit
+Status: open
 
 It is merged into [G7](G7-failure-dies-with-its-worker.md), which says what is promised.
 
@@ -13,3 +13,5 @@ It is merged into [G7](G7-failure-dies-with-its-worker.md), which says what is p
 **Fix.** None. A lease would have to wait for a write, and a worker that has no leader would still start its queued jobs unrecorded.
 
 No case: the test above showed it once under load, and nothing shows it on demand.
+
+**Left to try.** Record a lease before sending it.

@@ -1,6 +1,6 @@
 # K22. Two bugs that look alike share a group
 
-Status: limit
+Status: open
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -25,3 +25,5 @@ Evidence that seedbed does hold [is no longer passed over](../known-needs-eviden
 The manual therefore promises only that [an entry lists a symptom](../an-id-names-a-symptom.md).
 
 **Test.** None can pass for the two bugs above. `going_on::a_window_tells_apart_each_sort_of_violation_that_it_forbids`, `known::evidence` and the tests of `comparison.rs` cover the rest.
+
+**Left to try.** Store an entry's wordings without their numbers, and give no answer for a new one.

@@ -1,6 +1,6 @@
 # MF8. Two storms of the unchanged `discv5` crate failed `lookup-recall`
 
-Status: fixed
+Status: open
 
 **How it showed.** In 0.5.0, `storm` with seed 1 had a batch of 62 of 128. Seed 95320011 had 56, with `nodes=317 duration=17s bootnodes=1 joining=4s lookup_interval=640ms faults=none`.
 
@@ -23,3 +23,5 @@ An entry for `lookup-recall` in `storm` was tried, and removed. It would have ca
 It cannot be narrowed by what the check observes: in a large network, lookups that succeed get such answers too.
 
 **Test.** `answer_skips_target_bucket` shows it with three nodes. It fails with the crate, and passes with the repair.
+
+**Left to try.** A rule for an answer that skips the bucket that was asked for first.

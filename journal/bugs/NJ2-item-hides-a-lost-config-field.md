@@ -1,6 +1,6 @@
 # NJ2. A lost field could pass beside a `const`, and still can in a type that is written as a text
 
-Status: limit
+Status: open
 
 **Found by** a tester, a model. Class: wrong pass. It is what [ND7](ND7-eq-by-id-hides-a-field.md) left.
 
@@ -19,3 +19,5 @@ Status: limit
 other numbers. Refusing only texts would still refuse a point that is written in hex, and pass an id that is written as a number.
 
 The case is `text_loses_a_field` in `tests/open-bugs`.
+
+**Left to try.** Refuse such a value unless its type is declared sound.

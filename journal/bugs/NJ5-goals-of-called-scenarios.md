@@ -1,6 +1,6 @@
 # NJ5. Some goals of a called scenario are not demanded
 
-Status: limit
+Status: open
 
 **Found by** a tester, a model. Class: wrong pass, and one wrong failure.
 
@@ -17,3 +17,5 @@ So it is too where a helper has a variable of the scenario's name, or calls it u
 
 **Test.** `the_goals_of_a_scenario_that_is_called_or_entered_are_demanded`, `a_goal_is_demanded_of_the_scenarios_that_run_its_function_and_of_no_other` and `uses::tests`.
 The case of the limit is `calls_through_a_method` in `tests/open-bugs`.
+
+**Left to try.** Give a doubt where one mentions a scenario with goals.

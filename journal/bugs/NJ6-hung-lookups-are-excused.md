@@ -1,6 +1,6 @@
 # NJ6. Lookups that hung until their timeout were left out of `lookup-recall`
 
-Status: fixed
+Status: open
 
 **Found by** a tester, a model. Class: wrong pass.
 
@@ -15,3 +15,5 @@ Status: fixed
 | **Excuse it if such datagrams can explain half its time** | Chosen. Each explains at most `request_deadline`. A peer also need not answer if it is foreign or disturbed, or if any node has defences |
 
 **Test.** `a_lookup_whose_requests_are_unseen_is_excused_only_while_its_node_keeps_calling_the_dead`.
+
+**Left to try.** Narrow that to the peers that have defences.

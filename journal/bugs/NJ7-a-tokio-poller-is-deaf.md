@@ -1,6 +1,6 @@
 # NJ7. A tokio task that polls its socket is inconclusive if its runtime has several workers
 
-Status: limit
+Status: open
 
 **Found by** a tester of [PL1](PL1-busy-nodes-hide-every-loop.md)'s fix, a model. Class: no answer. It was in no release.
 
@@ -13,3 +13,5 @@ Status: limit
 **Test.** The job `polls-in-a-task` of `a_node_that_is_declared_busy_must_still_listen_with_each_thread`. It was not run without the fix, but it is the tester's case.
 
 No case: what is left follows from the rule, and was not run.
+
+**Left to try.** Let sockets seem readable before the exit too.

@@ -1,6 +1,6 @@
 # NJ9. With short timers, the `discv5` crate is often red against its shipped list
 
-Status: fixed
+Status: open
 
 **Found by** a tester, a model. Class: wrong failure, of known defects under groups that were not listed.
 
@@ -25,3 +25,7 @@ So the check is right and the repair is incomplete. Why was not found: restartin
 
 **Tests.** `a_peer_that_waited_for_room_has_a_group_of_its_own_until_it_is_pinged`, `another_peers_handshake_is_no_sign_of_life_of_the_one_that_is_stored`,
 `a_tapped_node_checks_on_a_peer_again_once_that_has_come_back` and `a_peer_that_challenged_an_overtaken_message_has_that_group_until_its_challenge_expires` fail without their mends. The example's `waiting_peer_never_pinged` is the defect's script.
+
+**Left to try.** Trace both failures, in the repair or in the check.
+
+No case: none has been written, since it needs the repaired crate. DO6's repair may have mended it, and its two seeds have not been run since.

@@ -7,5 +7,3 @@ Status: open
 **How it shows.** A lease server on tokio frees a lease when the copy of an old `Release` arrives, two seconds late and after a restart. A `never` on the published values of two workers then fails. The story marks the duplication, but neither shows the copy's arrival nor says how late it is. It also hides the event with which the first worker began, and its note gives only the second one's value. `seedbed log --shrunk` has them all.
 
 **Cause.** Not traced.
-
-No case: it was seen once, in a user's own project, and has not been reduced to a scenario of the open bugs.

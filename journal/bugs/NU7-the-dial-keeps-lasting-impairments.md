@@ -10,5 +10,3 @@ With `some_kinds`, each seed has all the impairments or none.
 **Cause.** A third of the impairments last until the next of their kind replaces them. `Dialled::thin` removes that next one too, so ten times fewer last ten times longer. For `some_kinds` it takes every `Action::Impair` for one kind.
 
 **What would fix it.** A step that is left out could restore the node in its place, and the kind could be that of the impairment. Neither was tried.
-
-No case: the tester's script needs a project of its own, which has not been moved among the open bugs.

@@ -7,5 +7,3 @@ Status: open
 **How it shows.** These passed: a socket leaked by each lookup of 2 s, and an idle node that leaks 150 duplicates of a descriptor, or 150 threads, a minute.
 
 **Cause.** Lookups were repeated for a fixed time, so slow ones were few. The duplicates of a descriptor count once, and threads are not counted.
-
-No case: the tester's project has not been moved among the open bugs.

@@ -9,5 +9,3 @@ Status: open
 **Cause.** The monitor failed it at `settling` after its exit, though its boot was due.
 
 **So far** only the advice is mended: it asks for a downtime that is shorter than `settling`. The monitor cannot see that a boot is due.
-
-No case: the tester's project has not been moved among the open bugs.

@@ -9,5 +9,3 @@ Status: open
 **Cause.** It was not traced. Which writes a crash keeps probably follows their ids, which the new write shifts.
 
 **What would fix it.** Deciding a write's fate by its file and its number there. That changes stored schedules, and was not tried. The manual names the exception.
-
-No case: the tester's script has not been added to the open bugs.

@@ -1,6 +1,6 @@
 # PL2. After a stall, the `discv5` crate's true answer fails `answer-true`
 
-Status: limit
+Status: open
 
 **Found by** `the_table_is_reported_truly_under_preemption`, once short timers had changed its runs. Before those it failed too, at seed 52. Class: wrong failure.
 
@@ -15,3 +15,5 @@ So does the same answer in a batch after a pause, where the adapter's thread is 
 **Test.** `only_after_a_stall_may_an_answer_hold_a_newer_record_than_was_reported`, which also has the batch and the unpublished number. The example's test, with its seeds unchanged, failed without the fix.
 
 No case: what is left is the excuse itself, which that test shows.
+
+**Left to try.** Look at the table from the crate's log line.

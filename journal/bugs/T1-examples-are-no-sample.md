@@ -1,6 +1,6 @@
 # T1. `compare` can miss a new bug that has few of an old group's runs
 
-Status: limit
+Status: open
 
 It is fixed for the seeds that both nights ran. The limit holds for fresh seeds only.
 
@@ -24,3 +24,5 @@ An example is also tried as it was shrunk, so a new bug's run that shrinks into 
 `on_shared_seeds_one_that_has_begun_to_fail_and_is_not_the_old_bug_is_no_pass` and `on_fresh_seeds_it_says_what_share_could_hide`.
 
 What is left is expected to fail: `tests/open-bugs/remainders/compare-misses-a-new-bug.sh`.
+
+**Left to try.** Use the results of `--against`, which executes every seed on the old build.

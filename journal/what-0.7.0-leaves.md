@@ -34,7 +34,7 @@
 - Most slow cases of open bugs have not run through `expect`, or since the fixes beside them. Their authors saw each fail, on 0.6.0 or on eee66ba5.
 - No night has run: not the crate's, the repaired crate's, a red one or the reference node's. Nor have the planted regressions, so a lost catch could be unseen.
 - No count was made of what each of the kit's excuses excuses in a night.
-- The crate's kept regression was confirmed again on our word, after 335 runs (DA26).
+- The crate's kept regression was confirmed again on our word, after 335 runs, for the builds of `cargo test` and of the command (DA26). Its recipe was then removed, so that `cargo test` need not compile a second build. So it goes stale whenever a dependency changes.
 - `docs/performance.md` has the figures of 0.6.0's last hours, and those of twin runs are of the former comparison (DA18).
 - `branch-7.seedbed` was written just before format 7, and given its header and compression afterwards. The other additions to that format have no sample yet.
 - One comparison with Linux skips a send to a socket's own link-local address by the scope of `lo`, on which two kernels differ.

@@ -39,6 +39,15 @@
 - `branch-7.seedbed` was written just before format 7, and given its header and compression afterwards. The other additions to that format have no sample yet.
 - One comparison with Linux skips a send to a socket's own link-local address by the scope of `lo`, on which two kernels differ.
 
+## Tests that failed before they passed
+
+| Test | Cause |
+| --- | --- |
+| The fault test's seed 20, once, beside compilers | [OG1](bugs/OG1-a-run-waits-on-a-slow-worker.md), which is open |
+| `each_test_named_beside_a_promise_exists` | A page named a test of the former comparison |
+| The crate's `kept_regressions_of_network` | Its build's dependencies had changed, so it was stale |
+| The fleet's test of an interrupted twin, under load | Its author changed its workload. No second reader has checked that |
+
 ## The commit of each new format
 
 | Format | Commit |
